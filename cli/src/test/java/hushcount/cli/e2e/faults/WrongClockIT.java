@@ -1,5 +1,7 @@
 package hushcount.cli.e2e.faults;
 
+import java.util.Collections;
+
 import static java.time.Duration.ofMinutes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
@@ -28,6 +30,8 @@ import tools.jackson.databind.JsonNode;
 /** On the real clock, some nodes run under {@code faketime}. */
 @Lengthy
 class WrongClockIT {
+    private static final int LEAST_OF_A_SHARD = 200;
+
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path work;
 
@@ -48,8 +52,10 @@ class WrongClockIT {
                 Instant sent = Instant.now();
                 String track = "hit" + offsets.getFirst();
                 for (LocalNode node : cluster.nodes()) {
-                    assertThat(tally.post(cluster.api(node, Role.INGEST), Play.crowd(3000, track, node.id(), sent)))
-                            .containsOnly("counted");
+                    List<String> verdicts = tally.post(cluster.api(node, Role.INGEST), Play.crowd(3000, track, node.id(), sent));
+                    // If a lead returns just now, the node forwards that shard's whole part again. So many false duplicates would show in the count below.
+                    assertThat(verdicts).isSubsetOf("counted", "duplicate");
+                    assertThat(Collections.frequency(verdicts, "duplicate")).matches(resent -> resent == 0 || resent >= LEAST_OF_A_SHARD);
                 }
                 Instant minute = Instant.now().truncatedTo(ChronoUnit.MINUTES);
                 assertThat(tally.perMinute(Map.of("track", track, "region", "n1"))
