@@ -1,7 +1,5 @@
 package hushcount.cli.e2e.faults;
 
-import java.util.Collections;
-
 import static java.time.Duration.ofMinutes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
@@ -19,6 +17,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -52,10 +51,13 @@ class WrongClockIT {
                 Instant sent = Instant.now();
                 String track = "hit" + offsets.getFirst();
                 for (LocalNode node : cluster.nodes()) {
-                    List<String> verdicts = tally.post(cluster.api(node, Role.INGEST), Play.crowd(3000, track, node.id(), sent));
-                    // If a lead returns just now, the node forwards that shard's whole part again. So many false duplicates would show in the count below.
+                    List<String> verdicts =
+                            tally.post(cluster.api(node, Role.INGEST), Play.crowd(3000, track, node.id(), sent));
+                    // If a lead returns just now, the node forwards that shard's whole part again. So many false
+                    // duplicates would show in the count below.
                     assertThat(verdicts).isSubsetOf("counted", "duplicate");
-                    assertThat(Collections.frequency(verdicts, "duplicate")).matches(resent -> resent == 0 || resent >= LEAST_OF_A_SHARD);
+                    assertThat(Collections.frequency(verdicts, "duplicate"))
+                            .matches(resent -> resent == 0 || resent >= LEAST_OF_A_SHARD);
                 }
                 Instant minute = Instant.now().truncatedTo(ChronoUnit.MINUTES);
                 assertThat(tally.perMinute(Map.of("track", track, "region", "n1"))
