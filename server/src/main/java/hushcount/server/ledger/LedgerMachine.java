@@ -207,7 +207,10 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
         return state == null ? 0 : state.judge.slotBytes();
     }
 
-    boolean hasAllowance() {
+    /** The part of {@link #slotBytes} that the process's footprint does not show yet. */
+ long promisedBytes() { Loaded state = loaded; return state == null ? 0 : state.judge.promisedBytes(); }
+
+ boolean hasAllowance() {
         return slotAllowance > 0;
     }
 

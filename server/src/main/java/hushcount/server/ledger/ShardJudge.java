@@ -52,6 +52,7 @@ final class ShardJudge {
     private final Judging judging;
 
     private volatile long slotBytes;
+ private volatile long promisedBytes;
     private volatile long neededBytes;
     private volatile boolean isWarm;
 
@@ -76,7 +77,9 @@ final class ShardJudge {
         return slotBytes;
     }
 
-    long neededBytes() {
+    long promisedBytes() { return promisedBytes; }
+
+ long neededBytes() {
         return neededBytes;
     }
 
@@ -134,7 +137,7 @@ final class ShardJudge {
         judge.execute(() -> {
             try {
                 call.run();
-                slotBytes = judging.slotBytes();
+                promisedBytes = judging.promisedBytes(); slotBytes = judging.slotBytes();
                 neededBytes = judging.neededBytes();
                 isWarm = judging.isWarm();
             } catch (RuntimeException | Error e) {

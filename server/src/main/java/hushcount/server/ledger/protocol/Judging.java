@@ -59,7 +59,10 @@ public final class Judging {
         return slots.bytes();
     }
 
-    /** About the memory that all of the shard's slots would take. */
+    /** The part of it that is not in use yet. */
+ public long promisedBytes() { return slots.promisedBytes(); }
+
+ /** About the memory that all of the shard's slots would take. */
     public long neededBytes() {
         return closed ? 0 : slots.neededBytes();
     }
