@@ -208,9 +208,12 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
     }
 
     /** The part of {@link #slotBytes} that the process's footprint does not show yet. */
- long promisedBytes() { Loaded state = loaded; return state == null ? 0 : state.judge.promisedBytes(); }
+    long promisedBytes() {
+        Loaded state = loaded;
+        return state == null ? 0 : state.judge.promisedBytes();
+    }
 
- boolean hasAllowance() {
+    boolean hasAllowance() {
         return slotAllowance > 0;
     }
 

@@ -358,7 +358,10 @@ public final class LedgerService implements AutoCloseable {
 
     private void measure() {
         processor.sample();
-        capacity.measure(copies.values().stream().mapToLong(copy -> copy.machine.listenerBytes() - copy.machine.promisedBytes()).summaryStatistics(),
+        capacity.measure(
+                copies.values().stream()
+                        .mapToLong(copy -> copy.machine.listenerBytes() - copy.machine.promisedBytes())
+                        .summaryStatistics(),
                 copies.values().stream()
                         .mapToLong(copy -> copy.machine.imageBytes())
                         .summaryStatistics(),

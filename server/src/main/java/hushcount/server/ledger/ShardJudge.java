@@ -52,7 +52,7 @@ final class ShardJudge {
     private final Judging judging;
 
     private volatile long slotBytes;
- private volatile long promisedBytes;
+    private volatile long promisedBytes;
     private volatile long neededBytes;
     private volatile boolean isWarm;
 
@@ -77,9 +77,11 @@ final class ShardJudge {
         return slotBytes;
     }
 
-    long promisedBytes() { return promisedBytes; }
+    long promisedBytes() {
+        return promisedBytes;
+    }
 
- long neededBytes() {
+    long neededBytes() {
         return neededBytes;
     }
 
@@ -137,7 +139,8 @@ final class ShardJudge {
         judge.execute(() -> {
             try {
                 call.run();
-                promisedBytes = judging.promisedBytes(); slotBytes = judging.slotBytes();
+                promisedBytes = judging.promisedBytes();
+                slotBytes = judging.slotBytes();
                 neededBytes = judging.neededBytes();
                 isWarm = judging.isWarm();
             } catch (RuntimeException | Error e) {

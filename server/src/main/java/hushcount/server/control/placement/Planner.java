@@ -37,9 +37,9 @@ public final class Planner {
     /** No split for size leaves a shard with less, since each Raft group has a fixed cost. */
     private static final double NARROWEST_SHARE = 1.0 / 8;
     /** With fewer listeners than this for each node, a small node is no reason for finer shards. */
- private static final double LEAST_BYTES_TO_CUT_BY_SIZE = 16 << 20;
+    private static final double LEAST_BYTES_TO_CUT_BY_SIZE = 16 << 20;
 
- /** Splits happen as a minute ends, and its release waits for the slowest node. */
+    /** Splits happen as a minute ends, and its release waits for the slowest node. */
     private static final int MOST_SPLITS = 48;
 
     private final ControllerState state;
@@ -53,7 +53,7 @@ public final class Planner {
     private final double allLeadBytes;
 
     private final NodeSizes sizes;
- private final double allSizes;
+    private final double allSizes;
     private int nextLedgerId;
     private int splitting;
     private final Set<String> leadersOfSplits = new HashSet<>();
@@ -66,8 +66,10 @@ public final class Planner {
                 .mapToDouble(shard -> nodeReports.leadBytes(shard) / shard.share())
                 .min()
                 .orElse(0);
-        this.sizes = allLeadBytes > LEAST_BYTES_TO_CUT_BY_SIZE * pool.forShards().size() ? pool.sizes() : NodeSizes.EQUAL;
- this.allSizes = pool.forShards().stream().mapToDouble(node -> sizes.of(node.id()))
+        this.sizes =
+                allLeadBytes > LEAST_BYTES_TO_CUT_BY_SIZE * pool.forShards().size() ? pool.sizes() : NodeSizes.EQUAL;
+        this.allSizes = pool.forShards().stream()
+                .mapToDouble(node -> sizes.of(node.id()))
                 .sum();
         this.nextLedgerId = state.policy().nextLedgerId();
     }
@@ -313,10 +315,7 @@ public final class Planner {
     }
 
     private double smallestSizeIn(LedgerShard shard) {
-        return shard.placement().members().stream()
-                .mapToDouble(sizes::of)
-                .min()
-                .orElse(1);
+        return shard.placement().members().stream().mapToDouble(sizes::of).min().orElse(1);
     }
 
     private double widestShare() {

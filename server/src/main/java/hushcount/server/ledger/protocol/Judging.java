@@ -60,9 +60,11 @@ public final class Judging {
     }
 
     /** The part of it that is not in use yet. */
- public long promisedBytes() { return slots.promisedBytes(); }
+    public long promisedBytes() {
+        return slots.promisedBytes();
+    }
 
- /** About the memory that all of the shard's slots would take. */
+    /** About the memory that all of the shard's slots would take. */
     public long neededBytes() {
         return closed ? 0 : slots.neededBytes();
     }

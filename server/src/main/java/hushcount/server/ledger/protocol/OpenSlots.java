@@ -66,11 +66,15 @@ final class OpenSlots {
     }
 
     /** The part of {@link #bytes} that openings under way have yet to take. */
- long promisedBytes() {
-   return openings == 0 ? 0 : placed().stream().mapToLong(one -> one.held.bytes() - (one.held.slot == null ? 0 : one.held.slot.bytes())).sum();
- }
+    long promisedBytes() {
+        return openings == 0
+                ? 0
+                : placed().stream()
+                        .mapToLong(one -> one.held.bytes() - (one.held.slot == null ? 0 : one.held.slot.bytes()))
+                        .sum();
+    }
 
- /** About the memory that all slots would take. */
+    /** About the memory that all slots would take. */
     long neededBytes() {
         long bytes = bytes();
         for (DaySlots day : days()) {

@@ -218,15 +218,16 @@ class LeadPlannerTest {
     }
 
     @Test
- void anIdleClusterOfUnequalNodesSplitsNothing() {
-   PaperCluster cluster = new PaperCluster(3, 0);
-   cluster.leadBytes = _ -> 0;
-   cluster.sizes.putAll(Map.of("n1", 2, "n2", 2));
-   cluster.settle();
-   assertThat(cluster.state.topology().ledgers()).hasSize(3);
- }
+    void anIdleClusterOfUnequalNodesSplitsNothing() {
+        PaperCluster cluster = new PaperCluster(3, 0);
+        cluster.leadBytes = _ -> 0;
+        cluster.sizes.putAll(Map.of("n1", 2, "n2", 2));
+        cluster.settle();
+        assertThat(cluster.state.topology().ledgers()).hasSize(3);
+    }
 
- @Test void statusNamesANodeWithoutRoomToLoseAZone() {
+    @Test
+    void statusNamesANodeWithoutRoomToLoseAZone() {
         PaperCluster cluster = withFourLeadsEach(6);
         giveRoomForLeads(cluster, "n2", 5);
 

@@ -41,7 +41,7 @@ class SpareOpeningTest implements Request.Reply {
             follower.allowance = Long.MAX_VALUE / 4;
             countOne(leader, follower);
             assertThat(follower.reads).hasSize(1);
- assertThat(follower.judging.promisedBytes()).isPositive().isEqualTo(follower.judging.slotBytes());
+            assertThat(follower.judging.promisedBytes()).isPositive().isEqualTo(follower.judging.slotBytes());
 
             while (events < 500) {
                 countOne(leader, follower);
@@ -53,7 +53,7 @@ class SpareOpeningTest implements Request.Reply {
                 (follower.mailbox.isEmpty() ? follower.reads.removeFirst() : follower.mailbox.removeFirst()).run();
             }
             assertThat(follower.judging.isWarm()).isTrue();
- assertThat(follower.judging.promisedBytes()).isZero();
+            assertThat(follower.judging.promisedBytes()).isZero();
         }
     }
 
