@@ -50,7 +50,7 @@ It had those changes, 1.1 to 1.3 GB led by each node, and one slow machine.
 - At least one disk was full by the restart. Logs are now really kept for absent members, up to a quarter of the files' size, which may have added to that.
 - Shards went on splitting while that node was away.
 - After the power cut one node came to lead 17 shards. A cold winner defers for only 8 s, and the controller moves leads only to copies that have read all their files.
-- That node counted 2.9 GB of slots, and later vanished without a word in its log. By reading, its budget counted a slot that is still to be opened as memory that it could give back, so the budget grew with every opening that waited. That is mended, but the run has not been repeated.
+- That node counted 2.9 GB of slots, and the kernel killed it at 3.74 GB. By reading, its budget counted a slot that is still to be opened as memory that it could give back, so the budget grew with every opening that waited. That is mended, but the run has not been repeated.
 
 ## The compilers at a start
 
