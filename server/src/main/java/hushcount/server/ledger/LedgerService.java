@@ -359,7 +359,9 @@ public final class LedgerService implements AutoCloseable {
     private void measure() {
         processor.sample();
         capacity.measure(
-                copyBytes(),
+                copies.values().stream()
+                        .mapToLong(copy -> copy.machine.listenerBytes() - copy.machine.promisedBytes())
+                        .summaryStatistics(),
                 copies.values().stream()
                         .mapToLong(copy -> copy.machine.imageBytes())
                         .summaryStatistics(),

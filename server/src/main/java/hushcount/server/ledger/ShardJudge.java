@@ -52,6 +52,7 @@ final class ShardJudge {
     private final Judging judging;
 
     private volatile long slotBytes;
+    private volatile long promisedBytes;
     private volatile long neededBytes;
     private volatile boolean isWarm;
 
@@ -74,6 +75,10 @@ final class ShardJudge {
 
     long slotBytes() {
         return slotBytes;
+    }
+
+    long promisedBytes() {
+        return promisedBytes;
     }
 
     long neededBytes() {
@@ -134,6 +139,7 @@ final class ShardJudge {
         judge.execute(() -> {
             try {
                 call.run();
+                promisedBytes = judging.promisedBytes();
                 slotBytes = judging.slotBytes();
                 neededBytes = judging.neededBytes();
                 isWarm = judging.isWarm();
