@@ -319,3 +319,5 @@ and is anything rebuilt? Can all nodes be upgraded, zone by zone, in ten minutes
 - In the first half minute at that rate the median server was 39% idle, but four had 2% or less.
 - Then the shards began to split for their size, 48 at each minute's end, and went on doing so to the last.
 - On one saturated node, a third of the JVM's time went to looking ids up in its runs, which read up to 200 MB a second. The load has no duplicates of its own, so these were probably the producers' resends.
+
+**The zone's loss cost less than its return or an upgrade.** Nearly all waits of over 10 s were on single shards whose nodes answered that they did not lead, just after a zone had come back or a split. The cause was not traced.

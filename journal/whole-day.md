@@ -186,3 +186,10 @@ Connecting before the first day was planned made a producer's first events `retr
 The first try at this failed, and the third had under a third of the state. Do their disks and memory hold it, at what rate, and with what waits after the three faults?
 
 The first try (f281925e) took 810,000 events a second, and was stopped at 03:05 with right counts, because new listener tables had just replaced the ones that it measured. Look-ups of ids read 550 bytes for every event, more than all other reading together.
+
+The second (c559cd51) reached 22:55 in 66 minutes; [Results](../docs/results.md#a-tenth-of-tidewells-day) has its figures. The zone was cut off at 10:00 and the power at 19:00, at about 800,000 events a second. No machine was destroyed, and midnight was not reached.
+
+- **200 servers are the very least.** At the end a typical node held 9.3 GB of ids, 4 GB of log, 3.4 GB of images, 1.9 GB of counters and 1.7 GB of runs. `plan` asks for 15 such nodes where these were nine.
+- **The nine shards had split into 72 by 11:00,** each with a log and runs of its own. Logs and runs were over half of a disk at 08:35.
+- A node that came back with its zone lacked the room for two snapshots at first, and caught up by itself some minutes later.
+- Warming followers took 13% of a saturated node's time in the second hour, although memory was full two hours later.
