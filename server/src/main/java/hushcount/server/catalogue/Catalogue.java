@@ -10,6 +10,7 @@ import hushcount.server.view.StoredCatalogue;
 import hushcount.server.view.View;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
@@ -49,12 +50,17 @@ public final class Catalogue {
 
     /** A first guess at a place in an index is off by about the root of its size, and each better one by the root of that. */
     private static final int BETTER_GUESSES = 2;
+    /** Those guesses go by one place in so many, and the items' index has the hashes of those places in memory. */
+    private static final int PLACES_A_LANDMARK = 128;
 
     /** Rows of version 1 have no ids. */
     private static final int DETAILS_OF_VERSION_1 = 5;
 
     interface Bytes {
         ByteBuffer at(int offset, int length);
+
+        /** Says that the bytes around these offsets are about to be read. */
+        default void fetch(int[] offsets) {}
     }
 
     /** @param columns those of {@link #DETAILS} that some row fills */
@@ -112,6 +118,9 @@ public final class Catalogue {
     private final Bytes file;
     private final Summary summary;
     private final int firstIndex;
+    /** Made by the first {@link #rowsOfEach}. Each is 0 until it has been read. Threads that race store the same value. */
+    private volatile int[] landmarks = {};
+
     private final int storedDetails;
     private final Scope scope;
     /** This one, without its scope. */
@@ -148,7 +157,7 @@ public final class Catalogue {
 
     /** The same catalogue without a scope, for another request. It shares the remembered rows, but reads its own blocks of this file. */
     public Catalogue reopened(CheckedFile content) {
-        return new Catalogue(id(), content.reader()::at, summary, firstIndex, storedDetails, recent);
+        return new Catalogue(id(), content.reader(), summary, firstIndex, storedDetails, recent);
     }
 
     /** The same catalogue, as if it had only the rows that the scope shows. */
@@ -232,7 +241,7 @@ public final class Catalogue {
         Summary summary = Json.read(json, Summary.class);
         return new Catalogue(
                 id,
-                file::at,
+                file,
                 summary,
                 Math.toIntExact(end - json.length - summary.indexBytes()),
                 version == 1 ? DETAILS_OF_VERSION_1 : DETAILS.size(),
@@ -285,6 +294,38 @@ public final class Catalogue {
                         .mapToObj(this::rowAt)
                         .filter(row -> row.item.equals(item))
                         .toList());
+    }
+
+    /**
+     * The same for several items and without the scope, in half the time. A look-up mostly waits for memory, first in the index
+     * and then at the row, and here all items wait together.
+     */
+    List<List<Row>> rowsOfEach(List<String> items) {
+        if (landmarks.length == 0) {
+            landmarks = new int[places() / PLACES_A_LANDMARK + 1];
+        }
+        int[] hashes = new int[items.size()];
+        int[] wanted = new int[hashes.length];
+        Arrays.setAll(hashes, at -> hash(items.get(at).getBytes(UTF_8)));
+        Arrays.setAll(wanted, at -> firstIndex + likelyPlace(0, hashes[at]) * Long.BYTES);
+        file.fetch(wanted);
+        int[] counts = new int[hashes.length];
+        IntStream.Builder found = IntStream.builder();
+        Arrays.setAll(counts, at -> addRowOffsets(hashes[at], found));
+        int[] offsets = found.build().toArray();
+        file.fetch(offsets);
+        List<List<Row>> byItem = new ArrayList<>(hashes.length);
+        for (int at = 0, next = 0; at < hashes.length; at++) {
+            List<Row> rows = new ArrayList<>(counts[at]);
+            for (int left = counts[at]; left > 0; left--) {
+                Row row = rowAt(offsets[next++]);
+                if (row.item.equals(items.get(at))) {
+                    rows.add(row);
+                }
+            }
+            byItem.add(rows);
+        }
+        return byItem;
     }
 
     /** The items that have a row with all of these details, of which there must be one, in the order of those rows. */
@@ -342,9 +383,21 @@ public final class Catalogue {
 
     /** The offsets of this edition's rows whose item has this one's hash, in rising order. */
     private IntStream rowOffsetsOf(String item) {
-        return find(0, item)
-                .filter(place -> rangeAt(place).contains(editionNumber))
-                .map(place -> (int) entry(0, place));
+        IntStream.Builder found = IntStream.builder();
+        var _ = addRowOffsets(hash(item.getBytes(UTF_8)), found);
+        return found.build();
+    }
+
+    /** Returns how many it added. */
+    private int addRowOffsets(int hash, IntStream.Builder offsets) {
+        int count = 0;
+        for (int place = firstAtLeast(0, hash); place < places() && hashAt(0, place) == hash; place++) {
+            if (rangeAt(place).contains(editionNumber)) {
+                offsets.add((int) entry(0, place));
+                count++;
+            }
+        }
+        return count;
     }
 
     /** The places in an index that have this value's hash, whichever editions their rows are in. */
@@ -355,11 +408,30 @@ public final class Catalogue {
     }
 
     /** Hashes are spread evenly, so the search starts where this one should lie, and touches few pages. */
-    private int firstAtLeast(int index, int hash) {
-        int low = (int) ((((long) hash - Integer.MIN_VALUE) * places()) >>> Integer.SIZE);
-        for (int guess = 0; guess < BETTER_GUESSES && low < places(); guess++) {
-            low = Math.clamp(low + ((((long) hash - hashAt(index, low)) * places()) >> Integer.SIZE), 0, places());
+    private int likelyPlace(int index, int hash) {
+        int place = (int) ((((long) hash - Integer.MIN_VALUE) * places()) >>> Integer.SIZE);
+        for (int guess = 0; guess < BETTER_GUESSES && place < places(); guess++) {
+            int near = place - place % PLACES_A_LANDMARK;
+            place = Math.clamp(
+                    near + ((((long) hash - hashAtLandmark(index, near)) * places()) >> Integer.SIZE), 0, places());
         }
+        return place;
+    }
+
+    private int hashAtLandmark(int index, int place) {
+        int[] known = landmarks;
+        if (index > 0 || known.length == 0) {
+            return hashAt(index, place);
+        }
+        int number = place / PLACES_A_LANDMARK;
+        if (known[number] == 0) {
+            known[number] = hashAt(0, place);
+        }
+        return known[number];
+    }
+
+    private int firstAtLeast(int index, int hash) {
+        int low = likelyPlace(index, hash);
         int high = low;
         for (int step = 1; low > 0 && hashAt(index, low - 1) >= hash; step *= 2) {
             high = low - 1;

@@ -4,6 +4,7 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
 import hushcount.server.identity.Sha256;
 import hushcount.server.store.FileIdentity;
+import hushcount.server.store.RawMemory;
 import hushcount.wire.Crc;
 import java.io.IOException;
 import java.io.InputStream;
@@ -161,7 +162,10 @@ public final class CheckedFile implements AutoCloseable {
     private record Block(int number, byte[] bytes) {}
 
     /** Remembers the block that it checked last. */
-    final class Reader {
+    final class Reader implements Catalogue.Bytes {
+        @SuppressWarnings("UnusedVariable") // Keeps the JIT from dropping the loads.
+        private int fetched;
+
         private volatile Block last = new Block(-1, new byte[0]);
 
         /** These bytes, from position 0. Throws {@link UnreadableException}. */
@@ -183,6 +187,27 @@ public final class CheckedFile implements AutoCloseable {
             byte[] bytes = new byte[length];
             at(offset, length).get(bytes);
             return bytes;
+        }
+
+        @Override
+        public ByteBuffer at(int offset, int length) {
+            return at((long) offset, length);
+        }
+
+        /** The loop is so short that the processor waits for many cache lines at once. */
+        @Override
+        public void fetch(int[] offsets) {
+            int loaded = 0;
+            try {
+                for (int offset : offsets) {
+                    for (int line = 0; line < BLOCK_BYTES; line += RawMemory.LINE_BYTES) {
+                        loaded += content.get(JAVA_BYTE, Math.min((offset & -BLOCK_BYTES) + line, size() - 1));
+                    }
+                }
+            } catch (IllegalStateException | InternalError closedOrUnreadable) {
+                // The reads that follow meet the same trouble, and report it.
+            }
+            fetched = loaded;
         }
 
         private byte[] block(long offset) {

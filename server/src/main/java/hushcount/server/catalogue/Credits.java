@@ -4,6 +4,7 @@ import hushcount.privacy.KeyCodec;
 import hushcount.privacy.KeySpec;
 import hushcount.privacy.Publishing;
 import hushcount.wire.Crc;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReferenceArray;
@@ -61,13 +62,13 @@ public final class Credits {
         return catalogue.field();
     }
 
-    /** Where {@link #guess} looks for the item that these bytes hold as a key's field. */
-    public static int placeOf(byte[] bytes, int from, int to) {
+    /** The place in the cache of the item that these bytes hold as a key's field. */
+    private static int placeOf(byte[] bytes, int from, int to) {
         return (Crc.of(bytes, from, to - from) * 0x9E37_79B9) >>> (Integer.SIZE - CACHE_BITS);
     }
 
     /** For some of a block's events, the credits of some item with each one's place. Short loops let their cache misses overlap. */
-    public void guess(int[] places, int from, int to, byte[][] guesses) {
+    private void guess(int[] places, int from, int to, byte[][] guesses) {
         for (int event = from; event < to; event++) {
             guesses[event] = placesWithKeys.get(places[event]) ? cache.getAcquire(places[event]) : ItemCredits.NO_KEYS;
         }
@@ -85,17 +86,35 @@ public final class Credits {
         }
     }
 
-    /** That item's {@link ItemCredits}. Throws {@link CheckedFile.UnreadableException}. */
-    public byte[] of(byte[] bytes, int from, int to, int place, byte[] guess) {
-        if (ItemCredits.areOf(guess, bytes, from, to)) {
-            return guess;
+    /**
+     * Gives some of a block's events their items' {@link ItemCredits}. Throws {@link CheckedFile.UnreadableException}.
+     *
+     * @param starts by event, where the bytes hold its item as a key's field
+     */
+    public void findAll(byte[] bytes, int[] starts, int from, int to, byte[][] credits) {
+        int[] ends = new int[to];
+        int[] places = new int[to];
+        for (int event = from; event < to; event++) {
+            ends[event] = KeyCodec.fieldOffset(bytes, starts[event] - 1, 1);
+            places[event] = placeOf(bytes, starts[event], ends[event]);
         }
-        List<Catalogue.Row> rows =
-                catalogue.rowsOf(KeyCodec.decode(bytes, from - 1, to - from + 1).getFirst());
-        byte[] found = ItemCredits.write(bytes, from, to, rows, keys);
-        if (found.length <= MOST_CACHED_BYTES) {
-            cache.setRelease(place, found);
+        guess(places, from, to, credits);
+        int[] missed = new int[to - from];
+        List<String> items = new ArrayList<>();
+        for (int event = from; event < to; event++) {
+            if (!ItemCredits.areOf(credits[event], bytes, starts[event], ends[event])) {
+                missed[items.size()] = event;
+                items.add(KeyCodec.decode(bytes, starts[event] - 1, ends[event] - starts[event] + 1)
+                        .getFirst());
+            }
         }
-        return found;
+        List<List<Catalogue.Row>> rows = catalogue.rowsOfEach(items);
+        for (int at = 0; at < items.size(); at++) {
+            int event = missed[at];
+            credits[event] = ItemCredits.write(bytes, starts[event], ends[event], rows.get(at), keys);
+            if (credits[event].length <= MOST_CACHED_BYTES) {
+                cache.setRelease(places[event], credits[event]);
+            }
+        }
     }
 }

@@ -28,6 +28,7 @@ public final class ItemCredits {
     /** An event adds to at most so many keys of one rollup, which bounds its part of a log entry. */
     private static final int MOST_KEYS_OF_ROLLUP = 32;
 
+    private static final int USUAL_BYTES = 160;
     private static final int ITEM = Integer.BYTES * Parameters.MAX_KEYS;
 
     /** For an item that is known to have no key. They do not name it. */
@@ -37,7 +38,7 @@ public final class ItemCredits {
 
     /** The item lies between the two places of the bytes. */
     static byte[] write(byte[] bytes, int from, int to, List<Catalogue.Row> rows, List<KeySpec> keys) {
-        ByteWriter out = new ByteWriter().writeRaw(new byte[ITEM]).writeRaw(bytes, from, to - from);
+        ByteWriter out = new ByteWriter(USUAL_BYTES).writeRaw(NO_KEYS).writeRaw(bytes, from, to - from);
         for (int keyIndex = 1; keyIndex < keys.size(); keyIndex++) {
             List<String> columns = keys.get(keyIndex).rule().fromCatalogue();
             List<List<String>> ofKeys = columns.isEmpty() ? List.of() : valuesIn(rows, columns);

@@ -7,8 +7,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Replays one slot's runs into a new image, and moves their ids to its id files. It works on a slot of its own, opened from
- * files, also on a leader. So an image never reflects an effect that is not committed, and every copy audits every charge.
+ * Merges one slot's runs into a new image, and moves their ids to its id files. It works from
+ * files alone, also on a leader. So an image never reflects an effect that is not committed, and every copy audits every charge.
  */
 final class Checkpoint {
     /**

@@ -21,11 +21,11 @@ record DayLayout(Calibration calibration, long firstRun, List<Run> runs, List<Sl
     // The tails' bytes over the images'. Longer tails make for fewer checkpoints, but take memory, disk, and time to
     // open.
     private static final double TAIL_SHARE_UNDER_SMALL_CAPS = 1.5;
-    private static final double LONGEST_TAIL_SHARE = 1;
-    private static final double TAIL_SHARE_AT_MIDNIGHT = 0.2;
+    private static final double LONGEST_TAIL_SHARE = 0.8;
+    private static final double TAIL_SHARE_AT_MIDNIGHT = 0.12;
 
-    /** Of an image, the part that grows with each effect. The filter has its room in advance. */
-    private static final double LISTS_SHARE = 0.4;
+    /** Lists are about 0.4 of an image, and tails may take most of what they will grow by. The filter has its room in advance. */
+    private static final double LISTS_SHARE = 0.3;
 
     private static final int SLOTS_A_SMALLEST_RUN = 16;
     private static final int LARGEST_RUN_FACTOR = 3;

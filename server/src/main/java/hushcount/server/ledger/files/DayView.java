@@ -4,6 +4,7 @@ import hushcount.server.ledger.files.PendingEffects.Piece;
 import hushcount.server.ledger.slot.EffectLayout;
 import hushcount.server.ledger.slot.ImageSource;
 import hushcount.server.ledger.slot.Repacker;
+import hushcount.server.ledger.slot.Replayer;
 import hushcount.server.ledger.slot.Slot;
 import hushcount.wire.HashRange;
 import java.io.IOException;
@@ -36,11 +37,12 @@ record DayView(DayFolder folder, DayLayout layout, List<Piece> pending, long pen
         Slot slot = image == null
                 ? Slot.empty(layout.calibration(), range, expectedIds)
                 : Slot.read(layout.calibration(), range, image.file().bodyBytes(), sourceOf(image));
-        try {
+        try (var replayer = new Replayer(slot, files.tailBytes() + pendingBytesOf(files))) {
             if (layout.hasMemoryToSpare()) {
                 slot.growInHugePages();
             }
-            readTail(files, range, pending, true, slot::replay);
+            readTail(files, range, pending, true, replayer::add);
+            replayer.finish();
             return slot;
         } catch (IOException | RuntimeException e) {
             slot.close();
@@ -137,9 +139,8 @@ record DayView(DayFolder folder, DayLayout layout, List<Piece> pending, long pen
         }
         for (Run run : layout.runsFrom(slot.firstRun()).reversed()) {
             for (Run.Section section : run.sectionsOf(slot.range())) {
-                RunFilter filter = section.filter;
-                if (!search.isDone() && (filter == null || search.mayFindAnyIn(filter))) {
-                    run.read(folder, section, true, search::scan);
+                if (!search.isDone()) {
+                    run.search(folder, section, search);
                 }
             }
         }

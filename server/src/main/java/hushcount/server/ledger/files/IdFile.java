@@ -13,8 +13,6 @@ import org.jspecify.annotations.Nullable;
  * a slot share it, each reading only its own part, until both have merged it into another.
  */
 final class IdFile {
-    /** Reading across a smaller gap costs less than a second read. */
-    private static final int LARGEST_GAP_BYTES = 32 << 10;
 
     private final StoredFile file;
     private final HashRange range;
@@ -83,7 +81,7 @@ final class IdFile {
             for (int from = 0, to; from < listeners.length; from = to) {
                 long end = known.endFor(listeners[from]);
                 for (to = from + 1;
-                        to < listeners.length && known.startFor(listeners[to]) <= end + LARGEST_GAP_BYTES;
+                        to < listeners.length && known.startFor(listeners[to]) <= end + Window.LARGEST_GAP_BYTES;
                         to++) {
                     end = known.endFor(listeners[to]);
                 }

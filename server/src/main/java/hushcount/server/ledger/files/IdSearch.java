@@ -2,6 +2,7 @@ package hushcount.server.ledger.files;
 
 import hushcount.server.ledger.slot.Effects;
 import java.util.Arrays;
+import java.util.BitSet;
 
 /** The queries that fall into one slot, in a table by id, so that one pass over stored ids serves them all. */
 final class IdSearch {
@@ -47,13 +48,15 @@ final class IdSearch {
                 .toArray();
     }
 
-    boolean mayFindAnyIn(RunFilter filter) {
+    /** Those that may hold an open query's id. */
+    BitSet stretchesIn(RunFilter filter) {
+        var stretches = new BitSet(0);
         for (int index : indexes) {
-            if (filter.mayHave(queries.listenerHashes[index], queries.ids[index]) && isOpen(index)) {
-                return true;
+            if (isOpen(index)) {
+                filter.markStretches(queries.listenerHashes[index], queries.ids[index], stretches);
             }
         }
-        return false;
+        return stretches;
     }
 
     void scan(Effects effects) {

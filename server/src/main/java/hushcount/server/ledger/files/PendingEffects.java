@@ -42,7 +42,7 @@ final class PendingEffects {
                 known.add(effects);
                 filter = known;
             }
-            return known == null || search.mayFindAnyIn(known);
+            return known == null || !search.stretchesIn(known).isEmpty();
         }
     }
 
@@ -51,8 +51,7 @@ final class PendingEffects {
     private long bytes;
 
     private List<HashRange> slots = List.of();
-    /** Each slot's first hash, with its top bit flipped so that signed comparisons order them. */
-    private long[] starts = new long[0];
+    private RangeIndex index = new RangeIndex(List.of(HashRange.ALL));
 
     private byte[][] buffers = new byte[0][];
     private int[] filled = new int[0];
@@ -66,11 +65,9 @@ final class PendingEffects {
         if (!newSlots.equals(slots)) {
             closePieces();
             slots = newSlots;
-            starts = slots.stream()
-                    .mapToLong(slot -> slot.first() ^ Long.MIN_VALUE)
-                    .toArray();
-            buffers = new byte[starts.length][];
-            filled = new int[starts.length];
+            index = new RangeIndex(slots);
+            buffers = new byte[slots.size()][];
+            filled = new int[slots.size()];
             Arrays.fill(buffers, NO_BUFFER);
         }
     }
@@ -79,7 +76,7 @@ final class PendingEffects {
     void append(Effects effects) {
         requireFitting(effects);
         for (int effect = effects.offset(); effect < effects.end(); effect = effects.next(effect)) {
-            int slot = slotOf(effects.listenerHash(effect));
+            int slot = index.numberOf(effects.listenerHash(effect));
             int length = effects.next(effect) - effect;
             if (filled[slot] + length > buffers[slot].length) {
                 replaceBuffer(slot);
@@ -135,17 +132,6 @@ final class PendingEffects {
                 throw new IllegalArgumentException("an effect's listener lies outside " + range);
             }
         }
-    }
-
-    /** A binary search whose steps compile to conditional moves, since no branch on a hash can be predicted. */
-    private int slotOf(long hash) {
-        long sought = hash ^ Long.MIN_VALUE;
-        int slot = 0;
-        for (int left = starts.length; left > 1; left -= left >>> 1) {
-            int half = left >>> 1;
-            slot = sought >= starts[slot + half] ? slot + half : slot;
-        }
-        return slot;
     }
 
     private void replaceBuffer(int slot) {

@@ -7,6 +7,7 @@ import hushcount.wire.ByteWriter;
 import hushcount.wire.HashRange;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -108,9 +109,28 @@ final class Run {
         return bytes;
     }
 
-    private void read(DayFolder folder, Section section, Taker taker) throws IOException {
+    /** Reads only what the section's filter points to, or else all of the section, to make that filter. */
+    void search(DayFolder folder, Section section, IdSearch search) throws IOException {
+        RunFilter filter = section.filter;
+        if (filter == null) {
+            read(folder, section, true, search::scan);
+            return;
+        }
+        BitSet stretches = search.stretchesIn(filter);
+        for (int next = stretches.nextSetBit(0); next >= 0; ) {
+            int from = filter.startOf(next);
+            int to;
+            do {
+                to = filter.startOf(next + 1);
+                next = stretches.nextSetBit(next + 1);
+            } while (next >= 0 && filter.startOf(next) - to <= Window.LARGEST_GAP_BYTES);
+            readBetween(folder, section.offset + from, section.offset + to, search::scan);
+        }
+    }
+
+    private void readBetween(DayFolder folder, long from, long to, Taker taker) throws IOException {
         try (BlockReader reader = folder.read(file)) {
-            var window = new Window(reader, section.offset, section.offset + section.bytes);
+            var window = new Window(reader, from, to);
             // Asking for a byte more than is left reads on, behind the start of an effect that the window has cut.
             while (window.show(window.limit - window.at + 1)) {
                 Effects whole = Effects.wholeBefore(window.limit, window.bytes, window.at);
@@ -123,11 +143,11 @@ final class Run {
     /** @param makesFilter whether to leave the section with a filter, for look-ups to come */
     void read(DayFolder folder, Section section, boolean makesFilter, Taker taker) throws IOException {
         if (!makesFilter || section.filter != null) {
-            read(folder, section, taker);
+            readBetween(folder, section.offset, section.offset + section.bytes, taker);
             return;
         }
         var filter = new RunFilter(section.bytes / Effects.LEAST_BYTES);
-        read(folder, section, effects -> {
+        readBetween(folder, section.offset, section.offset + section.bytes, effects -> {
             filter.add(effects);
             taker.take(effects);
         });

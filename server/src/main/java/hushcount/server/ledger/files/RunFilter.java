@@ -1,33 +1,68 @@
 package hushcount.server.ledger.files;
 
 import hushcount.server.ledger.slot.Effects;
+import java.util.BitSet;
 
 /**
- * A Bloom filter of the ids in one section of a run, or in a pending piece, without which a look-up would read dozens of runs. Each id sets eight
- * bits in one pair of words.
+ * Says where an id may be among the effects of one section of a run, or of a pending piece. Without it a look-up would read dozens of runs.
+ *
+ * <p>A Bloom filter, in which each id sets eight bits in one pair of words, rules out nearly all sections. For the others, a list of 16 bits
+ * for each effect shows which <i>stretches</i> to read, so that a resent event costs a few kilobytes and not its whole section.
  */
 final class RunFilter {
-    private static final int IDS_A_PAIR = 8;
+    private static final int IDS_A_PAIR = 12;
+    private static final int EFFECTS_A_STRETCH = 64;
 
     private final long[] words;
+    /** In the order of the effects. */
+    private final char[] fingerprints;
+    /** By stretch, the bytes of all earlier effects. */
+    private final int[] starts;
 
-    RunFilter(long ids) {
-        words = new long[2 * Math.toIntExact(ids / IDS_A_PAIR + 1)];
+    private int count;
+
+    RunFilter(long mostIds) {
+        words = new long[2 * Math.toIntExact(mostIds / IDS_A_PAIR + 1)];
+        fingerprints = new char[Math.toIntExact(mostIds)];
+        starts = new int[fingerprints.length / EFFECTS_A_STRETCH + 2];
     }
 
+    /** Takes the next effects. */
     void add(Effects effects) {
-        for (int effect = effects.offset(); effect < effects.end(); effect = effects.next(effect)) {
+        int added = count;
+        int shift = starts[Math.ceilDiv(added, EFFECTS_A_STRETCH)] - effects.offset();
+        for (int effect = effects.offset(); effect < effects.end(); added++) {
             long mixed = mix(effects.listenerHash(effect), effects.id(effect));
             int pair = pairOf(mixed);
             words[pair] |= bits(mixed);
             words[pair + 1] |= bits(mixed >>> 24);
+            fingerprints[added] = fingerprint(mixed);
+            effect = effects.next(effect);
+            starts[added / EFFECTS_A_STRETCH + 1] = effect + shift;
+        }
+        count = added;
+    }
+
+    /** Sets the number of each stretch that may hold the id. */
+    void markStretches(long listenerHash, long id, BitSet stretches) {
+        long mixed = mix(listenerHash, id);
+        int pair = pairOf(mixed);
+        if (((bits(mixed) & ~words[pair]) | (bits(mixed >>> 24) & ~words[pair + 1])) == 0) {
+            for (int number = 0; number < count; number++) {
+                if (fingerprints[number] == fingerprint(mixed)) {
+                    stretches.set(number / EFFECTS_A_STRETCH);
+                }
+            }
         }
     }
 
-    boolean mayHave(long listenerHash, long id) {
-        long mixed = mix(listenerHash, id);
-        int pair = pairOf(mixed);
-        return ((bits(mixed) & ~words[pair]) | (bits(mixed >>> 24) & ~words[pair + 1])) == 0;
+    /** In bytes from the first effect. For the stretch after the last it is the end of all. */
+    int startOf(int stretch) {
+        return starts[stretch];
+    }
+
+    private static char fingerprint(long mixed) {
+        return (char) (mixed >>> (Long.SIZE - Character.SIZE));
     }
 
     private int pairOf(long mixed) {

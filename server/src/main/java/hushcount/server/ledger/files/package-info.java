@@ -4,7 +4,7 @@
  *
  * <p>A day's listeners are divided into <i>slots</i>, by ranges of their hashes. A slot's state is its <i>image</i> plus its
  * <i>tail</i>: the later effects, which lie in the day's <i>runs</i> or are still <i>pending</i> in memory. A
- * <i>checkpoint</i> replays the runs into a new image, and moves their ids to the slot's <i>id files</i>. No file ever
+ * <i>checkpoint</i> merges the runs into a new image, and moves their ids to the slot's <i>id files</i>. No file ever
  * changes, so a snapshot is a <i>manifest</i> and hard links. All files of a day lie in one folder and are encrypted under one
  * key, which erasure destroys.
  *

@@ -1,6 +1,7 @@
 package hushcount.server.ledger.protocol;
 
 import hushcount.privacy.Calibration;
+import hushcount.server.ledger.files.RangeIndex;
 import hushcount.server.ledger.files.SlotInfo;
 import hushcount.server.ledger.slot.Effects;
 import hushcount.server.ledger.slot.Slot;
@@ -18,9 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One day's slots that are in memory or on their way there. They do not overlap, and may leave gaps. */
 final class DaySlots {
-    private static final int BUCKET_BITS = 10;
-    /** Replaying an effect costs several times as much alone as among so many of the same slot. */
-    private static final int EFFECTS_A_REPLAY = 512;
+
+    /** Replaying an effect costs several times as much alone as among so many bytes of the same slot's. */
+    private static final int BYTES_A_REPLAY = 250 << 10;
 
     /** A range of listeners and its slot. */
     static final class Held {
@@ -65,12 +66,10 @@ final class DaySlots {
     /** What slots took when they were closed for lack of memory, by their first hashes. */
     private final Map<Long, SlotInfo> evicted = new HashMap<>();
 
-    // The open slots in order. A hash's bucket gives the first that can hold it, so finding a slot needs no search.
+    /** The open slots in order. */
     private Slot[] open = {};
-    private long firstHash;
-    private long[] lasts = {};
-    private final int[] firstInBucket = new int[1 << BUCKET_BITS];
-    private int bucketShift;
+    /** For a hash in a gap it gives some other slot, which skips such effects. */
+    private RangeIndex ranges = new RangeIndex(List.of(HashRange.ALL));
     /** For each open slot, the effects that it has yet to replay. It is empty while none has any. */
     private ByteWriter[] unreplayed = {};
 
@@ -138,7 +137,7 @@ final class DaySlots {
     void find(EventColumns events, Slot[] slotOfEvent) {
         finishReplays();
         for (int event = 0; event < events.size(); event++) {
-            slotOfEvent[event] = open[numberOf(events.listenerHashes[event])];
+            slotOfEvent[event] = open[ranges.numberOf(events.listenerHashes[event])];
         }
     }
 
@@ -149,10 +148,10 @@ final class DaySlots {
             Arrays.setAll(unreplayed, _ -> new ByteWriter());
         }
         for (int effect = effects.offset(); effect < effects.end() && open.length > 0; effect = effects.next(effect)) {
-            int number = numberOf(effects.listenerHash(effect));
+            int number = ranges.numberOf(effects.listenerHash(effect));
             int at = unreplayed[number].reserve(effects.next(effect) - effect);
             effects.copy(effect, unreplayed[number].array(), at);
-            if (at >= EFFECTS_A_REPLAY * Effects.LEAST_BYTES) {
+            if (at >= BYTES_A_REPLAY) {
                 replayInto(number);
             }
         }
@@ -173,15 +172,6 @@ final class DaySlots {
         own.clear();
     }
 
-    /** That of the open slot which holds the hash. For a hash in a gap it is some other slot's, which skips such effects. */
-    private int numberOf(long hash) {
-        int number = firstInBucket[(int) ((hash - firstHash) >>> bucketShift) & (firstInBucket.length - 1)];
-        while (number < open.length - 1 && Long.compareUnsigned(hash, lasts[number]) > 0) {
-            number++;
-        }
-        return number;
-    }
-
     private void index() {
         finishReplays();
         List<Slot> slots = new ArrayList<>();
@@ -191,17 +181,8 @@ final class DaySlots {
             }
         }
         open = slots.toArray(Slot[]::new);
-        lasts = slots.stream().mapToLong(slot -> slot.range().last()).toArray();
         if (open.length > 0) {
-            Arrays.fill(firstInBucket, 0);
-            firstHash = open[0].range().first();
-            long span = lasts[open.length - 1] - firstHash;
-            bucketShift = Math.max(0, Long.SIZE - Long.numberOfLeadingZeros(span) - BUCKET_BITS);
-            for (int number = 0, bucket = 0; number < open.length; number++) {
-                for (; bucket <= (lasts[number] - firstHash) >>> bucketShift; bucket++) {
-                    firstInBucket[bucket] = number;
-                }
-            }
+            ranges = new RangeIndex(slots.stream().map(Slot::range).toList());
         }
     }
 }

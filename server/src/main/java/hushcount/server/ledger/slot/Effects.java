@@ -140,12 +140,17 @@ public record Effects(byte[] bytes, int offset, int length) {
 
     /** Copies one effect, for which a few moves cost less than a call of the JDK's routine. */
     public void copy(int effect, byte[] target, int to) {
-        LittleEndian.putLong(target, to, LittleEndian.getLong(bytes, effect));
-        LittleEndian.putLong(target, to + ID, LittleEndian.getLong(bytes, effect + ID));
-        LittleEndian.putLong(target, to + TAG, LittleEndian.getLong(bytes, effect + TAG));
-        LittleEndian.putLong(target, to + CHANGES, LittleEndian.getLong(bytes, effect + CHANGES));
-        LittleEndian.putLong(target, to + LAST_WORD, LittleEndian.getLong(bytes, effect + LAST_WORD));
-        int ofRollups = next(effect) - effect - LEAST_BYTES;
+        long hash = listenerHash(effect);
+        long id = id(effect);
+        long tagAndSamples = LittleEndian.getLong(bytes, effect + TAG);
+        long mainPlay = play(effect + CHANGES);
+        long capState = capState(effect + CHANGES);
+        LittleEndian.putLong(target, to, hash);
+        LittleEndian.putLong(target, to + ID, id);
+        LittleEndian.putLong(target, to + TAG, tagAndSamples);
+        LittleEndian.putLong(target, to + CHANGES, mainPlay);
+        LittleEndian.putLong(target, to + LAST_WORD, capState);
+        int ofRollups = bytesOf(mainPlay) - LEAST_BYTES;
         if (ofRollups > 0) {
             System.arraycopy(bytes, effect + LEAST_BYTES, target, to + LEAST_BYTES, ofRollups);
         }

@@ -65,6 +65,15 @@ final class HeadLayout {
         return head + ACCOUNTS + (long) accountBytes * keyIndex;
     }
 
+    /** The key index of a rollup's change at that address. It must be one of this day's, and higher than that of the change before. */
+    int rollupOf(long change, int before) {
+        int keyIndex = Play.keyIndex(RawMemory.getLong(change));
+        if (keyIndex <= before || keyIndex >= keys) {
+            throw new IllegalArgumentException("an effect is not of this slot's day");
+        }
+        return keyIndex;
+    }
+
     boolean isShapedAs(HeadLayout other) {
         return headBytes == other.headBytes;
     }

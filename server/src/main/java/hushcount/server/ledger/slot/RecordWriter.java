@@ -88,13 +88,9 @@ final class RecordWriter {
             long effect = tail.effect(number);
             int bytes = Effects.bytesOf(RawMemory.getLong(effect, Effects.CHANGES));
             int samples = takeChange(record, 0, effect + Effects.CHANGES);
-            for (int at = Effects.LEAST_BYTES, last = 0; at < bytes; at += Effects.CHANGE_BYTES) {
-                int keyIndex = Play.keyIndex(RawMemory.getLong(effect + at));
-                if (keyIndex <= last || keyIndex >= layout.keys) {
-                    throw new IllegalArgumentException("an effect is not of this slot's day");
-                }
-                last = keyIndex;
-                samples |= takeChange(record, keyIndex, effect + at);
+            for (int at = Effects.LEAST_BYTES, rollup = 0; at < bytes; at += Effects.CHANGE_BYTES) {
+                rollup = layout.rollupOf(effect + at, rollup);
+                samples |= takeChange(record, rollup, effect + at);
             }
             wrongSamples |= samples ^ RawMemory.getChar(effect, Effects.SAMPLES);
         }

@@ -100,9 +100,12 @@ public final class Slot implements AutoCloseable {
         return region().filter.mayHave(IdFilter.hash(listenerHash, id));
     }
 
-    /** Applies effects in their order, and skips those of listeners outside its range. Only a {@link Repacker} audits them. */
+    /** Applies a few effects by a {@link Replayer} of their own. */
     public void replay(Effects effects) {
-        new Replayer(this, effects).replay();
+        try (var replayer = new Replayer(this, effects.length())) {
+            replayer.add(effects);
+            replayer.finish();
+        }
     }
 
     /** Huge pages cost less time than small ones, and waste a megabyte on average. */

@@ -107,9 +107,7 @@ final class SortedTail {
 
     /** Goes to the next listener, unless there is none up to that hash. No effect may be added afterwards. */
     boolean nextListenerThrough(long lastHash) {
-        while (end == size && partition < lastChunks.length - 1) {
-            sortNextPartition();
-        }
+        sortUntilEffectsAreInHand();
         if (end == size || Long.compareUnsigned(hash(sorted[end]), lastHash) > 0) {
             return false;
         }
@@ -122,6 +120,15 @@ final class SortedTail {
         }
         end = next;
         return true;
+    }
+
+    /** In place of going by listeners: gives the addresses of the next effects, and returns how many. That is 0 only at the end. */
+    int nextEffects(long[] addresses) {
+        sortUntilEffectsAreInHand();
+        int count = Math.min(addresses.length, size - end);
+        System.arraycopy(sorted, end, addresses, 0, count);
+        end += count;
+        return count;
     }
 
     /** How many effects the present listener has. */
@@ -172,6 +179,12 @@ final class SortedTail {
         RawMemory.putLong(to, Effects.LAST_WORD, LittleEndian.getLong(from, effect + Effects.LAST_WORD));
         for (int at = Effects.LEAST_BYTES; at < bytes; at += Long.BYTES) {
             RawMemory.putLong(to + at, LittleEndian.getLong(from, effect + at));
+        }
+    }
+
+    private void sortUntilEffectsAreInHand() {
+        while (end == size && partition < lastChunks.length - 1) {
+            sortNextPartition();
         }
     }
 

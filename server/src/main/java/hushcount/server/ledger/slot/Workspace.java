@@ -38,7 +38,8 @@ final class Workspace implements AutoCloseable {
             return present.memory().asSlice(0, bytes);
         }
 
-        private void keepAtMost(long bytes) {
+        /** Frees it if it is larger. */
+        void keepAtMost(long bytes) {
             if (pages != null && pages.memory().byteSize() > bytes) {
                 pages.close();
                 pages = null;

@@ -54,8 +54,7 @@ public final class RollupKeys {
 
     // By event.
     private final int[] itemStarts;
-    private final int[] itemEnds;
-    private final int[] places;
+
     private final byte[][] creditsOfEvent;
     /** A bit for each key index that has a key in the turn that was made last. */
     private final int[] keyed;
@@ -74,8 +73,7 @@ public final class RollupKeys {
         this.catalogues = catalogues;
         areAllPlain = specs().stream().allMatch(key -> key.rule().equals(RollupRule.PLAIN));
         itemStarts = new int[mostEvents];
-        itemEnds = new int[mostEvents];
-        places = new int[mostEvents];
+
         keyed = new int[mostEvents];
         creditsOfEvent = new byte[mostEvents][0];
     }
@@ -136,18 +134,11 @@ public final class RollupKeys {
     }
 
     private void lookUp(Credits known, int from, int to) {
-        byte[] bytes = keys.array();
         for (int event = from; event < to; event++) {
             itemStarts[event] = keys.valueOffset(event, itemPlace);
-            itemEnds[event] = KeyCodec.fieldOffset(bytes, itemStarts[event] - 1, 1);
-            places[event] = Credits.placeOf(bytes, itemStarts[event], itemEnds[event]);
         }
-        known.guess(places, from, to, creditsOfEvent);
         try {
-            for (int event = from; event < to; event++) {
-                creditsOfEvent[event] =
-                        known.of(bytes, itemStarts[event], itemEnds[event], places[event], creditsOfEvent[event]);
-            }
+            known.findAll(keys.array(), itemStarts, from, to, creditsOfEvent);
         } catch (CheckedFile.UnreadableException beingReplaced) {
             Arrays.fill(creditsOfEvent, from, to, ItemCredits.UNKNOWN);
         }

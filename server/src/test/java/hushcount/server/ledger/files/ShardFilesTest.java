@@ -84,6 +84,27 @@ class ShardFilesTest {
     }
 
     @Test
+    void aResentIdCostsAFewBlocksOfItsRunAndNotTheWholeSection() throws IOException {
+        try (ShardFiles files = empty(new Limits(1, 1 << 20, 1 << 20, 64))) {
+            HISTORY.append(files, DAY, 0, ALL);
+            while (files.work()) {}
+            Effects all = HISTORY.between(0, ALL);
+            assertThat(all.length()).isGreaterThan(100_000);
+            try (Reading reading = files.reading()) {
+                reading.open(DAY, HashRange.ALL).close();
+                long before = files.traffic().readBytes();
+                for (int effect : all.stream().toArray()) {
+                    var query = new IdQueries();
+                    query.add(all.listenerHash(effect), all.listenerTag(effect), all.id(effect));
+                    reading.findIds(DAY, query);
+                    assertThat(query.mark(0)).isNotEqualTo(Effects.NO_MARK);
+                }
+                assertThat((files.traffic().readBytes() - before) / ALL).isLessThan(10_000);
+            }
+        }
+    }
+
+    @Test
     void aReadingKeepsItsMomentAndItsFilesUntilItIsClosed() throws IOException {
         try (ShardFiles files = empty(TINY)) {
             HISTORY.feed(files, DAY, 0, 1020);
