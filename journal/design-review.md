@@ -40,7 +40,7 @@ decision spread over several files.
 | The server used two classes each named `Segment`, `Standing`, `Release`, `Releases` and `Stamp`. | `LogSegment`, `ChunkSegment`, `ReplicaStanding`, `ShardRelease`, `ShardReleases`, `MinuteStamp` |
 | The stand-in that hides an absent key was computed in two places. | `KeyId.standIn` |
 | One method was dead, and the formatter had broken four comments. | Mended |
-| The sizing rules predated both new tables: 75 bytes of disk an event, against 37 to 45 measured. | [A table](../docs/operations.md#sizing), which says what is extrapolated |
+| The sizing rules predated both new tables: 75 bytes of disk an event, against 37 to 45 measured. | [A table](../docs/guides/operations.md#sizing), which says what is extrapolated |
 | `experiments/` had no index. | It has one. |
 
 No stored byte or message changed. None of the moved code runs for each event, so nothing was timed again.
@@ -91,7 +91,7 @@ These would change behaviour or a message, and are open:
 |---|---|
 | Two allocators of 32 KiB pages, `Memory` and `Pages` | A ledger's pages belong to one thread, are reused one by one, and need references of four bytes. The counters' are shared by shards, freed by the day, and may lie in a file. One class would be both with switches. |
 | A third way to hold memory, `RunBuffers` | Its buffers are of any size and have readers on other threads, so it uses the JDK's checked arenas. |
-| Three ways to write: `ChecksummedOutput`, `DirectOutput` and `SectionWriter` | The first is built on the second. The third writes files that look-ups read through the page cache, and goes back to fill in headers. [The manual](../docs/architecture.md#the-code) says which to use. |
+| Three ways to write: `ChecksummedOutput`, `DirectOutput` and `SectionWriter` | The first is built on the second. The third writes files that look-ups read through the page cache, and goes back to fill in headers. [The manual](../docs/internals/architecture.md#the-code) says which to use. |
 | Four loops that try another node: `ClusterRead`, `Pull`, `LeaderCaller` and the client's `Courier` | A read races copies after 3 ms, a pull hedges only an overdue seal, a call to the controller goes round in turn, and the client must never have two tries of a batch open. They have no policy in common. |
 | `ControllerLeader` also puts the status together. | Half of its fields are the term's own clock and lag. `Diagnosis` has the rest. |
 | The gap of 160 ms between entries stands in `ShardLane` and in `Pace`, and the wire layer sets two priorities without `Urgency`. | The client cannot import the server, and only speed depends on their agreeing. |

@@ -93,7 +93,7 @@ where a file gives both `points` and `per_key`. That form is the fixed interface
 ## Proof obligations
 
 Tallies are bounded per listener whatever is resent, are part of the one Gaussian mechanism, and are never listed
-([privacy.md](../docs/privacy.md), step 3). The estimator reads published values only. With `lookups = "listed"` it
+([privacy.md](../docs/internals/privacy.md), step 3). The estimator reads published values only. With `lookups = "listed"` it
 must not need an anchor from before the key was listed, and falls back to rescaling alone.
 
 ## Wrong guesses and weak points

@@ -1,7 +1,7 @@
 # Listing by the chance that a row is right
 
 A numerical model had promised that a filter over the day's anchors, with listing by posterior for a catalogue's keys, would raise a later day's useful share by 8.5% of itself, with three in four listed rows within 10%.
-This entry finds out where that gain comes from. [accuracy.md](../docs/accuracy.md#known-keys) says what the product does.
+This entry finds out where that gain comes from. [accuracy.md](../docs/internals/accuracy.md#known-keys) says what the product does.
 
 Unless they say otherwise, the figures are useful shares in % of a second day, with 4 million listeners, seed 1 and unpaced caps. Each rule is moved until 75% of its rows are right.
 

@@ -49,7 +49,7 @@ count at which a key could be listed in a window of minutes. On one core of a he
 
 The arithmetic's error moves each key's probabilities by a small factor. Adding those factors up over a listener's keys
 makes the reserve grow as points^1.5, and refused anything above about 100,000 points at epsilon 2. The factors are
-independent coins, so Hoeffding's inequality applies ([privacy.md](../docs/privacy.md), step 6). The reserve is now 0.0003
+independent coins, so Hoeffding's inequality applies ([privacy.md](../docs/internals/privacy.md), step 6). The reserve is now 0.0003
 at the defaults and 0.14 at a million points, before a headroom of 1.5.
 
 Honest noise at epsilon 1e7 and a million points has a standard deviation of 0.8, which would break the promise that test

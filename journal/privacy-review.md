@@ -1,8 +1,8 @@
 # A review of the privacy proof and its code
 
-This is a model's review of another model's mechanism. The aim was to break [the proof](../docs/privacy.md). The
+This is a model's review of another model's mechanism. The aim was to break [the proof](../docs/internals/privacy.md). The
 mathematics held. What broke was around it: one assumption, the tallies' handling of resent events, and look-up time with
-cold files. Current figures are in [privacy-audit.md](../docs/privacy-audit.md).
+cold files. Current figures are in [privacy-audit.md](../docs/internals/privacy-audit.md).
 
 ## What held
 

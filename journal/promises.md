@@ -5,7 +5,7 @@ A test was matched to a promise by the manual or by its methods' names, and was 
 
 | Check | Is |
 |---|---|
-| Record | [The checker](../docs/faults.md#the-checker), which records what clients send and get while real nodes fail. `FaultsIT` runs it. |
+| Record | [The checker](../docs/internals/faults.md#the-checker), which records what clients send and get while real nodes fail. `FaultsIT` runs it. |
 | Runs | That model's own recorders, which share no code with the checker. They are [described below](#the-independent-runs), and are not among the tests. |
 
 ## The brief
@@ -20,10 +20,10 @@ A test was matched to a promise by the manual or by its methods' names, and was 
 | A release whose budget is in doubt is withheld. | Record, Runs, `WithholdingIT` |
 | Recovery draws no new noise for what was published, and noise needs no state for each key. | Record, Runs, `NoisyClusterIT`. **Unchecked** at 300 million keys. |
 | Late events and a threefold spike do not hold up a minute. | Record, `OverloadIT`. The delay is measured, and no test limits it. |
-| Live counts hide whether any one listener took part, within a daily budget, with tree noise and private choice of keys. | [The proof](../docs/privacy.md#the-proof), [the audit](../docs/privacy-audit.md), `AuditTest` |
+| Live counts hide whether any one listener took part, within a daily budget, with tree noise and private choice of keys. | [The proof](../docs/internals/privacy.md#the-proof), [the audit](../docs/internals/privacy-audit.md), `AuditTest` |
 | Some 300 million keys get 1,440 counts a day, on many machines. | **Unchecked** at that size. [Results](../docs/results.md) has the largest runs. |
 
-## Answers to [producers](../docs/http-api.md#sending-events)
+## Answers to [producers](../docs/reference/http-api.md#sending-events)
 
 | Promise | Checked by |
 |---|---|
@@ -36,7 +36,7 @@ A test was matched to a promise by the manual or by its methods' names, and was 
 | The Python client and the Kafka connector skip nothing and count nothing twice. | `PythonClientIT`, `KafkaIT`, `ConnectorIT` |
 | Verdict totals are exact, or say what they lack. | Record, `VerdictLossesTest` |
 
-## Answers to [analysts](../docs/http-api.md#reading)
+## Answers to [analysts](../docs/reference/http-api.md#reading)
 
 | Promise | Checked by |
 |---|---|
@@ -51,7 +51,7 @@ A test was matched to a promise by the manual or by its methods' names, and was 
 | A late feed is marked, at most one mover in twenty is chance, and local days add up. | `DelayedFeedIT`, `MoversTest`, `LocalDaysTest` |
 | A request within the limits fits a small heap, and one beyond them is refused. | `LargeReadIT`, `LongKeysIT`, `HttpIT` |
 
-## [Durability](../docs/operations.md#backup-and-restore)
+## [Durability](../docs/guides/operations.md#backup-and-restore)
 
 | Promise | Checked by |
 |---|---|
@@ -63,7 +63,7 @@ A test was matched to a promise by the manual or by its methods' names, and was 
 | Folders and backups of formats 1 to 3 open whole. | `StoredFormatsIT`, `StoredLedgersIT` |
 | A rolling upgrade loses nothing, and can be undone until it is finalized. | `UpgradeIT`, with a release made for the trial |
 
-## [Privacy](../docs/privacy.md)
+## [Privacy](../docs/internals/privacy.md)
 
 | Promise | Checked by |
 |---|---|
@@ -77,7 +77,7 @@ A test was matched to a promise by the manual or by its methods' names, and was 
 | Listeners leave disk and memory at midnight plus the lateness, also without a leader. | Runs, `KeyErasureTest`, `LeaderlessErasureIT`. **Unchecked:** nothing searches a process's memory. |
 | Errors, order and time do not show whether a key was played. | `ReadTest`, `ReadWorkTest`, `TokenLimitsTest`, and the audit's timings |
 
-## [Access](../docs/access.md)
+## [Access](../docs/guides/access.md)
 
 | Promise | Checked by |
 |---|---|
@@ -88,7 +88,7 @@ A test was matched to a promise by the manual or by its methods' names, and was 
 | Only present members reach the peer port, and a retired join secret admits nobody. | `TlsTest`, `PeerNetworkTest`, `JoinIT` |
 | Secrets are readable by their owner alone, and only `ca.key` opens a backup. | `PrivateFilesTest`, `BackupCipherTest` |
 
-## [Faults](../docs/faults.md)
+## [Faults](../docs/internals/faults.md)
 
 | Promise | Checked by |
 |---|---|

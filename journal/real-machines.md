@@ -218,7 +218,7 @@ Not checked here: wrong clocks, full or damaged disks, destroyed machines, self-
 - Recovery from power loss on all took 41 to 87 s, against 35 and 40 s before, when the checker sent 500 events a second and not 800. The longest was also when three added nodes first started. A node needed 10 to 13 s
   to listen, and for 20 s more its peers' requests timed out. Cold code under the clients' retries is the guess. The old build was not run beside it.
 - The stall of 25 s followed one power loss among three nodes, just after `status` had shown all three as up. It ended when the node was back. The node that had
-  restarted 32 s before may still have been behind [its gate](../docs/replication.md#the-restart-gate) for some shards; the logs do not say. **This is open.**
+  restarted 32 s before may still have been behind [its gate](../docs/internals/replication.md#the-restart-gate) for some shards; the logs do not say. **This is open.**
 
 ## Checking the new replication and shuffle
 

@@ -52,7 +52,7 @@ network runs through tunnels on their own cores, and the host stops a machine th
 
     LOAD='--schedule 1.5M:1m,4.5M:390s --listeners 41M'
 
-[Fleet runs](../docs/fleet-runs.md) has the commands and explains the columns. A tenth of the events are late, a third are on one key, and
+[Fleet runs](../docs/internals/fleet-runs.md) has the commands and explains the columns. A tenth of the events are late, a third are on one key, and
 all are counted. **200 producer processes** ran on 11 or 16 four-core machines. The aims are 1 s for the lag and for the p99 of
 acknowledgements, and a lag of 5 s when a server is lost half a second before the minute's end. Each column is one run (fb1e22d).
 
@@ -79,7 +79,7 @@ A batch waits for the slowest of its shards, and about six of the 48 machines we
 minute's end. Producers also wait up to 0.5 s to fill a request, since 200 of them cost each server about 380 requests a second.
 
 **33 are too few.** They were saturated, and ran out of memory in the spike's fifth minute. That build was then killed by the system,
-and a node now [refuses events](../docs/operations.md#sizing) first. No size between 33 and 48 was tried.
+and a node now [refuses events](../docs/guides/operations.md#sizing) first. No size between 33 and 48 was tried.
 
 **The 48 have little to spare.** Two other runs of them did worse:
 
@@ -135,13 +135,13 @@ started from copies of its folder:
 | 1.2 GB | A fast test clock or a spike | 26, **32, 34, 36, 36** | 29, **34, 38** |
 | 1.45 GB | The same, near the highest of four days | **36, 36** | **35** |
 | 1.6 GB | Snapshots held back for the test | **35, 39, 39** | **36, 39** |
-| 2.0 GB | The same, up to [the log's limit](../docs/replication.md) | **34, 43, 43** | **33, 40** |
+| 2.0 GB | The same, up to [the log's limit](../docs/internals/replication.md) | **34, 43, 43** | **33, 40** |
 
 ## Large clusters
 
 Every node then talked to every other, and to every producer.
 
-The servers were [one-core, 4 GiB machines](#on-separate-machines) at default settings, under a [fleet load](../docs/fleet-runs.md)
+The servers were [one-core, 4 GiB machines](#on-separate-machines) at default settings, under a [fleet load](../docs/internals/fleet-runs.md)
 that rose each minute. There was one producer for every three or four servers. A rate is *held* if the p99 of acknowledgements is at
 most 1 s. Each row is one run.
 

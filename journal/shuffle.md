@@ -4,7 +4,7 @@
 
 Every counter node polled every ledger node, on a schedule of eleven constants, and asked again sooner when a seal was overdue. So a shard
 without a leader was asked by everyone just when it needed its cores, and [800 servers died of that](real-machines.md#997-machines). Peers and
-connections grew with the cluster too. [The manual](../docs/shuffle.md) describes what replaced it.
+connections grew with the cluster too. [The manual](../docs/internals/shuffle.md) describes what replaced it.
 
 ## Who drives a stream
 

@@ -1,6 +1,6 @@
 # Scaling each span by its own refused share
 
-Version 4 of the estimator. [accuracy.md](../docs/accuracy.md#count-or-estimate) says what it does.
+Version 4 of the estimator. [accuracy.md](../docs/internals/accuracy.md#count-or-estimate) says what it does.
 
 ## The problem
 

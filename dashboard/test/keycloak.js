@@ -14,7 +14,7 @@ export const PASSWORD = "correct horse";
 const START_MILLIS = 900_000;
 
 /**
- * A real provider on loopback, with a client that is set up as docs/access.md says.
+ * A real provider on loopback, with a client that is set up as docs/guides/access.md says.
  * @param {string} dashboard its address
  * @param {Record<string, string[]>} groupsByUser
  */

@@ -1,4 +1,4 @@
-# docs/kubernetes.md has the steps.
+# docs/guides/kubernetes.md has the steps.
 
 image:
   # Where you have pushed the image of deploy/Dockerfile.

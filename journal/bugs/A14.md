@@ -14,7 +14,7 @@ on 95% of the second days happens on about 90% of the first. An estimator that f
 Defining the estimate as that of each listener's first so many plays would be a weaker promise under the same name, so it was not done.
 
 **Checked by** a model that had not written that argument. It holds for any estimator, since it uses only the guarantee. It does not cover many bots, whose refusals the tallies do show, but never by key:
-500 bots add the same counted events to their key as 500 fans. So the looped key's interval could only reach its raw count if that of every key of its size did. It is now a [stated limit](../../docs/accuracy.md#what-no-interval-covers).
+500 bots add the same counted events to their key as 500 fans. So the looped key's interval could only reach its raw count if that of every key of its size did. It is now a [stated limit](../../docs/internals/accuracy.md#what-no-interval-covers).
 
 **Cost.** Light small audiences cannot be told from heavy ones, so they lose their estimates too: 94% of a day's readings with 15,000 listeners of 20 events, 11% with 92 events, and 3% with 90,000 listeners of 20.
 Their movers are null as well.

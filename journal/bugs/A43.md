@@ -16,7 +16,7 @@ On the node, the hit is now inside its interval in 6 readings and null in 16, an
 
 **The rest.** The tallies of a region of a thousand or two listeners are lost in their noise, and it was argued that its hit then looks like one that many listeners play once. A model that had not written that found it true of the value, but not of the flag:
 the hit's count is a large share of the few events that the region can have. [Version 4](../span-estimator.md) takes a region's listeners to be as few as its tallies leave open, so such a hit is null, and the region's other keys are not.
-Their upper ends allow for up to 2.5 times the value. Beyond that, a region of a few hundred very heavy listeners is a [stated limit](../../docs/accuracy.md#what-no-interval-covers): to cover it, every small region would have to be null.
+Their upper ends allow for up to 2.5 times the value. Beyond that, a region of a few hundred very heavy listeners is a [stated limit](../../docs/internals/accuracy.md#what-no-interval-covers): to cover it, every small region would have to be null.
 
 **Failed attempts.** Without the tenth, those changes held better, but `RegionByRegionTest` found too many ordinary estimates null. Without the margin of a deviation, such a hit still missed in 13% of its readings, and four in ten hits of ordinary small regions were null.
 

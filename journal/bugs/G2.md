@@ -10,6 +10,6 @@ An overlay shows a lower layer's inodes and birth times too. A mark is therefore
 
 **Rejected.** `f_fsid` for every file system: XFS derives it from the device number, so a reboot could halt a cluster. Disks' serial numbers, which would show a restored cloud volume: no such disk was at hand to learn when else they change.
 
-**Not run.** The test machine's kernel has neither ZFS nor the device mapper. The ZFS id was checked against `zfs_statvfs` in its source, and LVM's on staged files. [The manual](../../docs/faults.md#copies-and-snapshots) lists what cannot be told.
+**Not run.** The test machine's kernel has neither ZFS nor the device mapper. The ZFS id was checked against `zfs_statvfs` in its source, and LVM's on staged files. [The manual](../../docs/internals/faults.md#copies-and-snapshots) lists what cannot be told.
 
 **Tests.** `SnapshotIT` and `FileIdentityTest`, on real Btrfs, XFS, ext4 and overlay mounts.

@@ -8,7 +8,7 @@
 
 **Not brought about** on one machine. Two clusters of six pinned nodes, one in cells of three, shared three cores and took 60,000 events a second each.
 Once both had caught up, the p99 of each 15 s was 0.9 to 1.4 s in cells and 0.5 to 1.8 s without, and the median 0.4 to 0.8 s and 0.3 to 0.4 s.
-The default that had measured worse is gone, so the bug is closed. What is left is a question of speed, which [the manual](../../docs/scale.md) names.
+The default that had measured worse is gone, so the bug is closed. What is left is a question of speed, which [the manual](../../docs/internals/scale.md) names.
 
 **Not known.** Why cells were slower, and which is better from 256 to 800 nodes.
 

@@ -19,7 +19,7 @@ somewhere as the work grows. Under a load that puts the work near that point, th
 **Considered, not built.** Deadlines that double for all callers after a miss give fewer such points, but not none, and one pause would slow every reader.
 Refusing a look-up that misses its deadline shows the same bit. Only work of exactly equal length closes it, which caches and the JVM do not allow.
 
-**Fix.** Each analyst's token has [limits on look-ups](../../docs/privacy-audit.md#limits-on-look-ups), in `TokenLimits`. By calculation, a day of asking every node for 100 keys now gives a guess that is right 62% of the time. Before, 15,000 requests gave 95%.
+**Fix.** Each analyst's token has [limits on look-ups](../../docs/internals/privacy-audit.md#limits-on-look-ups), in `TokenLimits`. By calculation, a day of asking every node for 100 keys now gives a guess that is right 62% of the time. Before, 15,000 requests gave 95%.
 
 **A plain rate limit was not enough.** A program that reads its 100 keys every minute makes 1,440 requests a day, and the estimate for an attack begins at 1,800. No rate lies between them.
 So look-ups past a small budget are not refused, but wait for a random time, which makes each worth 42 times less. The rate limit can then be far above ordinary use.

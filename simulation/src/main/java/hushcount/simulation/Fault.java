@@ -9,7 +9,7 @@ import hushcount.simulation.disk.Disk;
 import java.time.Duration;
 import java.util.List;
 
-/** What a cluster must ride out by itself, within the fault model of docs/faults.md, and its operator's routine. */
+/** What a cluster must ride out by itself, within the fault model of docs/internals/faults.md, and its operator's routine. */
 public enum Fault {
     KILL {
         @Override

@@ -1,6 +1,6 @@
 package hushcount.simulation;
 
-/** What a run can find broken. docs/architecture.md states the first five. */
+/** What a run can find broken. docs/internals/architecture.md states the first five. */
 public enum Promise {
     P1_ONE_VALUE,
     P2_EXACTLY_ONCE,

@@ -19,7 +19,7 @@ public final class CreationOptions {
             names = "--config",
             paramLabel = "FILE",
             description =
-                    "Key, budget, caps and time limits, in TOML (see docs/configuration.md). Every setting has a default.")
+                    "Key, budget, caps and time limits, in TOML (see docs/reference/configuration.md). Every setting has a default.")
     @Nullable
     Path config;
 

@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The example of docs/java-client.md, with nothing but the client's jar on its class path. */
+/** The example of docs/reference/java-client.md, with nothing but the client's jar on its class path. */
 @Lengthy
 class JavaExampleIT {
     @Test

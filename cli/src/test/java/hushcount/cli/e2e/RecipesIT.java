@@ -26,7 +26,7 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
-/** Follows the recipes of docs/keys.md, with their own settings and commands, under real noise. */
+/** Follows the recipes of docs/guides/keys.md, with their own settings and commands, under real noise. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class RecipesIT {
     private static final Instant NOON = Instant.parse("2026-03-06T12:00:00Z");
@@ -41,7 +41,7 @@ class RecipesIT {
 
     @BeforeAll
     void listen(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path work) throws IOException {
-        recipes = Files.readString(Cli.ROOT.resolve("docs/keys.md")).split("## Recipes", 2)[1];
+        recipes = Files.readString(Cli.ROOT.resolve("docs/guides/keys.md")).split("## Recipes", 2)[1];
         String rollups = matches("(?s)```toml\n(.*?)```", recipes).stream()
                 .map(block -> block.group(1))
                 .collect(Collectors.joining());

@@ -22,7 +22,7 @@ import java.util.stream.IntStream;
  * tries. What n tries of k keys tell grows with n·k², so a token has a budget of that for prompt look-ups. Beyond the budget, a
  * look-up is charged some c of a second allowance, and first waits for a random time whose variance grows with k²/c. So what it tells
  * is in step with its charge. Here k is at most the number of keys that the caps let one listener touch.
- * docs/privacy-audit.md, "Limits on look-ups", works out what is left.
+ * docs/internals/privacy-audit.md, "Limits on look-ups", works out what is left.
  */
 final class TokenLimits {
     static final int USUAL_READS_PER_SECOND = 1000;

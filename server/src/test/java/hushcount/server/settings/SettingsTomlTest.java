@@ -71,7 +71,7 @@ class SettingsTomlTest {
     @Test
     void theManualShowsTheDefaults() throws IOException {
         String firstExample =
-                Files.readString(Path.of("../docs/configuration.md")).split("```(toml)?", -1)[1];
+                Files.readString(Path.of("../docs/reference/configuration.md")).split("```(toml)?", -1)[1];
         assertThat(SettingsToml.parse(firstExample)).isEqualTo(Settings.DEFAULT);
     }
 
