@@ -12,7 +12,7 @@ final class SlotMemory {
     private static final long LEAST_GROWTH_BYTES = 4 << 20;
 
     /** About the largest slot. */
-    private static final long SECOND_SLOT_BYTES = 40 << 20;
+    private static final long SLOT_BYTES = 40 << 20;
 
     /** In the order in which they are served. */
     enum Rank {
@@ -32,9 +32,13 @@ final class SlotMemory {
             return rank == Rank.LEADER;
         }
 
+        long leastBytes() {
+            return Math.min(neededBytes, SLOT_BYTES);
+        }
+
         /** With room to grow, and to hold a slot twice while a newer checkpoint of it is opened. */
         long wantedBytes() {
-            return neededBytes + Math.min(neededBytes / 4, SECOND_SLOT_BYTES + neededBytes / 64) + LEAST_GROWTH_BYTES;
+            return neededBytes + Math.min(neededBytes / 4, SLOT_BYTES + neededBytes / 64) + LEAST_GROWTH_BYTES;
         }
     }
 
@@ -70,17 +74,20 @@ final class SlotMemory {
 
     /**
      * A shard that lacks even one byte reads whole slots again for every round of events. So a shortage falls on as few shards as
-     * possible, the last ones.
+     * possible, the last ones. Each keeps the room for one slot, which it would open whatever its allowance.
      */
     private static void divideAmongLeaders(long budgetBytes, List<Claim> claims, long[] allowances) {
         List<Claim> leaders = claims.stream().filter(Claim::leads).toList();
         long surplus =
                 budgetBytes - leaders.stream().mapToLong(Claim::neededBytes).sum();
         long left = budgetBytes;
+        long keptForLater = leaders.stream().mapToLong(Claim::leastBytes).sum();
         for (int at = 0; at < allowances.length; at++) {
             if (claims.get(at).leads()) {
                 long growth = Math.max(LEAST_GROWTH_BYTES, surplus / leaders.size());
-                allowances[at] = Math.min(left, claims.get(at).neededBytes() + growth);
+                Claim claim = claims.get(at);
+                keptForLater -= claim.leastBytes();
+                allowances[at] = Math.min(left, Math.clamp(left - keptForLater, claim.leastBytes(), claim.neededBytes() + growth));
                 left -= allowances[at];
             }
         }

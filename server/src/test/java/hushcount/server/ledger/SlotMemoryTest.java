@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.server.ledger.SlotMemory.Claim;
 import hushcount.server.ledger.SlotMemory.Rank;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -48,6 +49,14 @@ class SlotMemoryTest {
         assertThat(allowances[1]).isBetween(GB + 1, GB + GB / 100);
         assertThat(allowances[1] + allowances[2]).isEqualTo(3 * GB / 2);
         assertThat(SlotMemory.divide(-GB, GB, List.of(WARM, LEADER))).containsExactly(0, 0);
+    }
+
+    @Test
+    void theSlotThatEachStarvedLeaderOpensIsWithinTheBudget() {
+        long[] allowances = SlotMemory.divide(2 * GB, GB, Collections.nCopies(17, LEADER));
+
+        assertThat(LongStream.of(allowances).min().orElseThrow()).isGreaterThan(LedgerLimits.DEFAULT.files().slotBytes());
+        assertThat(LongStream.of(allowances).sum()).isEqualTo(2 * GB);
     }
 
     @Test
