@@ -110,6 +110,9 @@ final class Leads implements AutoCloseable {
                 restNanos = Math.min(restNanos, copy.proposer.lead(standing, orders));
                 // Here, since a slow disk holds up the upkeep.
                 boolean takesEvents = capacity.hasDisk() && lease.holds() && capacity.hasMemory();
+                if (takesEvents && copy.machine.isLarge()) {
+                    copy.reconciler.shedIfShort(copy.shard);
+                }
                 if (isColdWinner && takesEvents) {
                     copy.reconciler.deferToPreferred(copy.shard);
                 } else if (copy.proposer.isStrained() || !takesEvents) {

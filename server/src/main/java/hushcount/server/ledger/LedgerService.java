@@ -11,6 +11,7 @@ import hushcount.server.catalogue.LocalFiles;
 import hushcount.server.identity.Genesis;
 import hushcount.server.ledger.leader.Heirs;
 import hushcount.server.ledger.leader.LeadLoad;
+import hushcount.server.ledger.leader.LeadRoom;
 import hushcount.server.ledger.leader.LeaderFitness;
 import hushcount.server.ledger.leader.ProcessorGauge;
 import hushcount.server.peer.PeerMethod;
@@ -68,6 +69,7 @@ public final class LedgerService implements AutoCloseable {
     private final Map<Integer, Copy> copies = new ConcurrentHashMap<>();
     private final Backlogs backlogs = new Backlogs(copies.values());
     private final Heirs heirs;
+    private final LeadRoom leadRoom;
     private final LeaderFitness fitness;
     private final Worker upkeep;
     private final DiskGuard disk;
@@ -117,6 +119,7 @@ public final class LedgerService implements AutoCloseable {
                 shard -> Optional.ofNullable(copies.get(shard))
                         .map(copy -> copy.machine.warmth())
                         .orElse(Heirs.Warmth.SMALL));
+        leadRoom = new LeadRoom(env, capacity::slotBudgetBytes, this::leadNeeds);
         // A node that would refuse all events is not fit to lead.
         fitness = new LeaderFitness(
                 env,
@@ -126,6 +129,7 @@ public final class LedgerService implements AutoCloseable {
                         .filter(_ -> !isUnderMaintenance(peers.self()))
                         .map(copy -> copy.replica),
                 heirs,
+ leadRoom,
                 this::leadLoad);
         this.disk = disk;
         upgrade = new Upgrade(env, peers.self(), directory, disk, capacity);
@@ -291,6 +295,7 @@ public final class LedgerService implements AutoCloseable {
     private Duration keepUp() throws IOException, InterruptedException {
         measure();
         collectIfLeadersAreShort();
+        leadRoom.review();
         machines.divideMemory(capacity.slotBudgetBytes(), this::isHeir, this::isSuccessor, fitness.isAtEase());
         auditAlarm.save();
         long confirmedAtNanos = env.nanoTime() - cluster.age().toNanos();
@@ -315,11 +320,7 @@ public final class LedgerService implements AutoCloseable {
 
     /** Garbage can take an eighth of the machine, and is no reason for a leader's slots to take turns. */
     private void collectIfLeadersAreShort() {
-        long ledBytes = copies.values().stream()
-                .filter(copy -> copy.replica.isLeader())
-                .mapToLong(copy -> copy.machine.neededBytes())
-                .sum();
-        if (ledBytes > Math.max(0, capacity.slotBudgetBytes())) {
+        if (leadRoom.wantsMore()) {
             capacity.makeRoomForLoad();
             measure();
         }
@@ -344,6 +345,12 @@ public final class LedgerService implements AutoCloseable {
                         .filter(copy -> copy.machine.judgesAsItApplies())
                         .map(copy -> copy.shard.id())
                         .toList();
+    }
+
+    private List<LeadRoom.Need> leadNeeds() {
+        return copies.values().stream()
+                .map(copy -> new LeadRoom.Need(copy.shard.id(), copy.machine.neededBytes() - copy.machine.olderBytes(), copy.replica.isLeader()))
+                .toList();
     }
 
     private LeadLoad leadLoad() {

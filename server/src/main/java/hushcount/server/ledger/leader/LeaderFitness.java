@@ -24,6 +24,9 @@ import java.util.function.Supplier;
  * <p>A slow leader may be on a poor machine, or in a cluster that is busy everywhere. So a node relieves it in only two cases: if
  * it will then still lead less than the slow one did, or if it is at ease and has processor time to spare. The first case needs
  * no rest, so a lead that turns out to be too much for its heir goes straight back.
+ *
+ * <p>A node takes a large shard only if the slots fit its memory, or if the leader is even shorter of it. The exception is a leader
+ * that cannot go on at all.
  */
 public final class LeaderFitness {
     private static final int VERSION = 6;
@@ -59,10 +62,14 @@ public final class LeaderFitness {
     /** Leaves the lead to another copy that has the memory to warm up, if there is one. */
     static final Duration TIME_TO_WARM = Duration.ofSeconds(8);
 
+    /** As the least that must be left of a node's memory, this asks for nothing. */
+    private static final long ANY_SHORTAGE = Long.MIN_VALUE;
+
     private final Clock clock;
     private final Peers peers;
     private final IntFunction<Optional<Replica>> replicas;
     private final Heirs heirs;
+    private final LeadRoom room;
     private final Supplier<LeadLoad> load;
     private final AtomicInteger turns = new AtomicInteger();
     private volatile Promise promised = new Promise(0, 0, 0);
@@ -76,6 +83,7 @@ public final class LeaderFitness {
      * @param warmsAfter the same
      * @param shardShare of all listeners; 0 unless it is a call for relief
      * @param askersLedShare the same for all the shards that the asking node leads
+     * @param leastSpareBytes what must be left of the asked node's memory for leads; negative if it may be short
      */
     private record Terms(
             Duration rest,
@@ -83,14 +91,15 @@ public final class LeaderFitness {
             Duration coldAfter,
             Duration warmsAfter,
             double shardShare,
-            double askersLedShare) {}
+            double askersLedShare, long leastSpareBytes) {}
 
     /** A lead that this node agreed to take. No shard has the id 0. */
     private record Promise(int shard, double shardShare, long atNanos) {}
 
     /** The function gives this node's replica of a shard. */
     public LeaderFitness(
-            Clock clock, Peers peers, IntFunction<Optional<Replica>> replicas, Heirs heirs, Supplier<LeadLoad> load) {
+            Clock clock, Peers peers, IntFunction<Optional<Replica>> replicas, Heirs heirs, LeadRoom room, Supplier<LeadLoad> load) {
+ this.room = room;
         this.load = load;
         this.heirs = heirs;
         this.clock = clock;
@@ -104,6 +113,10 @@ public final class LeaderFitness {
     String self() {
         return peers.self();
     }
+
+    LeadRoom room() {
+ return room;
+ }
 
     boolean needsWarming(int shard) {
         return heirs.needsWarming(shard);
@@ -132,7 +145,7 @@ public final class LeaderFitness {
 
     /** Whether that node is at ease, has applied nearly up to that entry, and has needed no relief for so long. Never fails. */
     CompletableFuture<Boolean> isFit(String node, int shard, long lastIndex, Duration rest) {
-        return ask(node, shard, lastIndex, new Terms(rest, false, TIME_TO_WARM, Duration.ZERO, 0, 0));
+        return ask(node, shard, lastIndex, new Terms(rest, false, TIME_TO_WARM, Duration.ZERO, 0, 0, Math.min(0, room.spareBytes())));
     }
 
     /** Whether that node has applied nearly up to that entry, and would serve the shard better. Never fails. */
@@ -147,7 +160,7 @@ public final class LeaderFitness {
                         NEVER,
                         LASTING_STRAIN,
                         shard.share(),
-                        load.get().ledShare()));
+                        load.get().ledShare(), shortageWithout(shard.id())));
     }
 
     /** The shard's other members, each time beginning with the next, so that a node that gives up all its leads shares them out. */
@@ -164,16 +177,26 @@ public final class LeaderFitness {
 
     /** Whether it takes events and has applied nearly up to that entry, however much it needs a rest. Never fails. */
     CompletableFuture<Boolean> isAble(String node, int shard, long lastIndex, Duration coldAfter) {
-        return ask(node, shard, lastIndex, new Terms(Duration.ZERO, true, coldAfter, Duration.ZERO, 0, 0));
+        return ask(node, shard, lastIndex, new Terms(Duration.ZERO, true, coldAfter, Duration.ZERO, 0, 0, ANY_SHORTAGE));
     }
 
-    /** The same for a planned hand-over, which waits until the node is warm. */
+    /** The same, warm or not, if it has the memory for the shard or would still be less short than this node. */
+    CompletableFuture<Boolean> canHold(String node, int shard, long lastIndex) {
+        return ask(node, shard, lastIndex, new Terms(Duration.ZERO, true, Duration.ZERO, Duration.ZERO, 0, 0, shortageWithout(shard)));
+    }
+
+    /** As {@link #isAble} for a planned hand-over, which waits until the node is warm. */
     CompletableFuture<Boolean> canSucceed(String node, int shard, long lastIndex, boolean isFirstInLine) {
         return ask(
                 node,
                 shard,
                 lastIndex,
-                new Terms(Duration.ZERO, true, TIME_TO_WARM, isFirstInLine ? Duration.ZERO : HEAD_START, 0, 0));
+                new Terms(Duration.ZERO, true, TIME_TO_WARM, isFirstInLine ? Duration.ZERO : HEAD_START, 0, 0, ANY_SHORTAGE));
+    }
+
+    /** As a negative number, or 0 if the other leads fit. */
+    private long shortageWithout(int shard) {
+        return Math.min(0, room.spareBytes() + room.bytesOf(shard));
     }
 
     private CompletableFuture<Boolean> ask(String node, int shard, long lastIndex, Terms terms) {
@@ -186,7 +209,7 @@ public final class LeaderFitness {
                 .writeVarint(terms.coldAfter.toNanos())
                 .writeVarint(terms.warmsAfter.toNanos())
                 .writeLong(Double.doubleToLongBits(terms.shardShare))
-                .writeLong(Double.doubleToLongBits(terms.askersLedShare));
+                .writeLong(Double.doubleToLongBits(terms.askersLedShare)).writeLong(terms.leastSpareBytes);
         return peers.call(Peers.Lane.CONTROL, node, PeerMethod.LEDGER_STAMINA, request.toByteArray(), TIMEOUT)
                 .thenApply(answer -> new ByteReader(answer).readBoolean())
                 .exceptionally(_ -> false);
@@ -208,14 +231,24 @@ public final class LeaderFitness {
                 Duration.ofNanos(in.readVarlong()),
                 Duration.ofNanos(in.readVarlong()),
                 Double.longBitsToDouble(in.readLong()),
-                Double.longBitsToDouble(in.readLong()));
-        boolean accepts = keepsUp && isWilling(shard, terms) && heirs.accepts(shard, terms.coldAfter, terms.warmsAfter);
+                Double.longBitsToDouble(in.readLong()),
+                in.hasRemaining() ? in.readLong() : ANY_SHORTAGE);
+        return new ByteWriter().writeBoolean(keepsUp && accepts(shard, terms)).toByteArray();
+    }
+
+    private synchronized boolean accepts(int shard, Terms terms) {
+        boolean accepts = isWilling(shard, terms)
+                && (!needsWarming(shard) || room.leaves(terms.leastSpareBytes, shard))
+                && heirs.accepts(shard, terms.coldAfter, terms.warmsAfter);
+        if (accepts) {
+            room.noteArriving(shard);
+        }
         if (accepts && terms.shardShare > 0) {
             promised = new Promise(shard, terms.shardShare, clock.nanoTime());
         } else if (accepts && !terms.urgent && needsWarming(shard)) {
             returned = new Promise(shard, 0, clock.nanoTime());
         }
-        return new ByteWriter().writeBoolean(accepts).toByteArray();
+        return accepts;
     }
 
     private boolean isWilling(int shard, Terms terms) {

@@ -6,6 +6,7 @@ import hushcount.server.raft.Replica;
 import hushcount.server.raft.ReplicaStatus;
 import hushcount.server.view.LedgerShard;
 import java.time.Duration;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -28,6 +29,10 @@ public final class PlacementReconciler {
     private static final long LONGEST_GAP_NANOS = TimeUnit.SECONDS.toNanos(20);
 
     private static final long ASKING_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+    /** Leaves the node the time to collect its garbage. */
+    private static final Duration SHORTAGE_FOR_STAND_INS = Duration.ofSeconds(1);
+    /** The leads that belong elsewhere go first, and the controller may yet find a warm heir. */
+    private static final Duration SHORTAGE_FOR_OWN_LEADS = Duration.ofSeconds(10);
 
     private final Clock clock;
     private final Replica replica;
@@ -115,7 +120,38 @@ public final class PlacementReconciler {
         long lastIndex = replica.status().lastIndex();
         shard.placement().target().stream()
                 .takeWhile(node -> !node.equals(fitness.self()))
-                .forEach(node -> offerLead(node, fitness.isAble(node, shard.id(), lastIndex, Duration.ZERO), () -> {}));
+                .forEach(node -> offerLead(node, fitness.canHold(node, shard.id(), lastIndex), () -> {}));
+    }
+
+    /**
+     * Gives the lead away if this node lacks the memory for all that it leads. Events wait while slots take turns, so the heir need not
+     * be warm. That matters after a power cut: no node has the time to warm a follower, and the controller moves no lead until the files
+     * are checked.
+     */
+    public void shedIfShort(LedgerShard shard) {
+ Duration shortFor = fitness.room().shortFor();
+        boolean isPreferred = shard.placement().target().getFirst().equals(fitness.self());
+        if (shortFor.compareTo(isPreferred ? SHORTAGE_FOR_OWN_LEADS : SHORTAGE_FOR_STAND_INS) < 0 || !mayAsk()) {
+            return;
+        }
+        long lastIndex = replica.status().lastIndex();
+        CompletableFuture<Boolean> isPlaced = CompletableFuture.completedFuture(false);
+        // One after the other, since each that agrees sets memory aside.
+        for (String node : shard.placement().target()) {
+            if (!node.equals(fitness.self())) {
+                isPlaced = isPlaced.thenCompose(
+                        placed -> placed ? CompletableFuture.completedFuture(true) : shedTo(node, shard, lastIndex));
+            }
+        }
+    }
+
+    private CompletableFuture<Boolean> shedTo(String node, LedgerShard shard, long lastIndex) {
+        CompletableFuture<Boolean> willing = fitness.canHold(node, shard.id(), lastIndex);
+        offerLead(node, willing.thenApply(yes -> yes && fitness.room().releaseIfShort(shard.id())), () -> {
+            fitness.relieved();
+            LOG.info("This node lacks the memory to lead ledger {}, and offers it to {}", shard.id(), node);
+        });
+        return willing;
     }
 
     /** For a leader that is under maintenance, or leaves. It is not too slow, so it needs no rest before it leads again. */

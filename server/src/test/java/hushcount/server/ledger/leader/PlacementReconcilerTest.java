@@ -232,6 +232,7 @@ class PlacementReconcilerTest {
                 network.join(id),
                 _ -> Optional.of(replica(unapplied)),
                 new Heirs(clock, _ -> warmth),
+                new LeadRoom(clock, () -> 0, List::of),
                 () -> loads.getOrDefault(id, new LeadLoad(1, 3, 0)));
     }
 
