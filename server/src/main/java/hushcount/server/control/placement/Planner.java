@@ -39,8 +39,10 @@ public final class Planner {
     /** With fewer listeners than this for each node, a small node is no reason for finer shards. */
     private static final double LEAST_BYTES_TO_CUT_BY_SIZE = 16 << 20;
 
-    /** Splits happen as a minute ends, and its release waits for the slowest node. */
-    private static final int MOST_SPLITS = 48;
+    /** A shard of this many times the size limit splits without waiting for its turn. */
+    private static final double OVERSIZE = 2;
+    /** A checkpoint can take a shard that has passed the limit back to this part of it. */
+    private static final double NEARLY_TOO_LARGE = 0.85;
 
     private final ControllerState state;
     private final NodeReports nodeReports;
@@ -54,9 +56,8 @@ public final class Planner {
 
     private final NodeSizes sizes;
     private final double allSizes;
+    private final SplitPace splits;
     private int nextLedgerId;
-    private int splitting;
-    private final Set<String> leadersOfSplits = new HashSet<>();
 
     private Planner(ControllerState state, NodeReports nodeReports) {
         this.state = state;
@@ -71,6 +72,7 @@ public final class Planner {
         this.allSizes = pool.forShards().stream()
                 .mapToDouble(node -> sizes.of(node.id()))
                 .sum();
+        this.splits = new SplitPace(state.topology().ledgers(), nodeReports);
         this.nextLedgerId = state.policy().nextLedgerId();
     }
 
@@ -161,8 +163,7 @@ public final class Planner {
             Cargo cargo = cargo(shard);
             mover.count(shard.placement(), cargo);
             if (shard.splitChild() != 0) {
-                splitting++;
-                leadersOfSplits.add(shard.placement().target().getFirst());
+splits.count(shard);
                 pool.forecast()
                         .promise(shard.placement().members(), cargo.needed().times(0.5));
             } else if (nodeReports.isLed(shard)) {
@@ -273,19 +274,27 @@ public final class Planner {
         Cargo cargo = cargo(shard);
         List<String> members = shard.placement().members();
         // The halves share their files, and need room for their own until both have rewritten them.
-        if (!(isTooWide(shard) || isTooLarge(shard))
-                || splitting >= MOST_SPLITS
-                // The child's events wait while its leader opens it from the files.
-                || (isSlowToOpen(shard) && leadersOfSplits.contains(members.getFirst()))
+        if (!isDueToSplit(shard)
                 // No minute ends on an abandoned day, and a shard that waits to split cannot move.
                 || state.awaitsResumption()
                 || !members.stream().allMatch(node -> pool.forecast().fits(node, cargo.needed()))) {
             return shard;
         }
-        splitting++;
         pool.forecast().promise(members, cargo.needed().times(0.5));
-        leadersOfSplits.add(members.getFirst());
+        splits.count(shard);
         return shard.splittingOff(nextLedgerId++);
+    }
+
+    private boolean isDueToSplit(LedgerShard shard) {
+        return (isTooWide(shard) || isTooLarge(shard))
+                && (mayWaitToSplit(shard) ? splits.allowsUnhurried(shard) : splits.allowsPrompt(shard, isSlowToOpen(shard)));
+    }
+
+    /** New nodes wait for the splits of wide shards. But a cluster's first split for size also makes all other shards count as wide. */
+    private boolean mayWaitToSplit(LedgerShard shard) {
+        return evenSharesOf(shard) <= WIDEST_FIRST_SHARE
+                && exceedsLargestLeadTimes(NEARLY_TOO_LARGE, shard)
+                && !exceedsLargestLeadTimes(OVERSIZE, shard);
     }
 
     private boolean isTooWide(LedgerShard shard) {
@@ -330,10 +339,6 @@ public final class Planner {
                 && shard.rescue() == null
                 && nodeReports.isLed(shard)
                 && shard.placement().members().stream()
-                        .allMatch(node -> !pool.isUnwanted(node)
-                                && nodeReports
-                                        .ledger(node, shard.id())
-                                        .filter(LedgerCopy::ready)
-                                        .isPresent());
-    }
+.noneMatch(pool::isUnwanted) && SplitPace.hasAllCopiesReady(shard, nodeReports);
+}
 }

@@ -236,6 +236,37 @@ class LeadPlannerTest {
     }
 
     @Test
+    void shardsThatPassTheSizeLimitTogetherSplitAFewAtATimeAndOnDifferentNodes() {
+        PaperCluster cluster = new PaperCluster(108, 3);
+        cluster.settle();
+        int before = leaders(cluster).size();
+        cluster.leadBytes = shard -> (long) (shard.share() * before * MEMORY_BYTES / 15);
+
+        for (int minute = 0; minute < 45; minute++) {
+            cluster.plan();
+            assertThat(cluster.state.topology().ledgers())
+                    .filteredOn(shard -> shard.splitChild() != 0)
+                    .hasSizeLessThanOrEqualTo(4)
+                    .flatMap(shard -> shard.placement().members())
+                    .doesNotHaveDuplicates();
+        }
+        assertThat(leaders(cluster)).hasSize(2 * before);
+    }
+
+    @Test
+    void nodesThatStandInForAnotherSplitNothingUntilItIsReady() {
+        PaperCluster cluster = withFourLeadsEach(6);
+        cluster.gated.add("n1");
+        cluster.leadBytes = shard -> (long) (shard.share() * 6 * MEMORY_BYTES / 3);
+        cluster.settle();
+        assertThat(leaders(cluster)).hasSize(24);
+
+        cluster.gated.clear();
+        cluster.settle();
+        assertThat(leaders(cluster)).hasSize(48);
+    }
+
+    @Test
     void aClusterThatIsFarTooSmallStopsSplitting() {
         PaperCluster cluster = new PaperCluster(3, 3);
         cluster.leadBytes = _ -> MEMORY_BYTES;
