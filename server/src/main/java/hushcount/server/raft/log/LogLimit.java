@@ -14,6 +14,21 @@ public record LogLimit(long snapshotBytes, long leastBytes, double jitter) {
 
     private static final Duration LEISURE_GAP = Duration.ofMinutes(1);
 
+    /** This many times the least log is an eighth of the disk, up to 4 GiB, which includes the reserve. */
+    private static final int LOGS_LEFT_FREE = 16;
+    /** More than a node has of large shards. */
+    private static final int REPLICAS_ON_A_DISK = 32;
+
+    /**
+     * How much log outlives the snapshots of a machine that keeps its state in files. Each copy makes its own, so a member that has
+     * missed more than the log holds lacks all of the leader's. Entries are the cheaper way to catch up while they are well below
+     * that size. But they only save time, so they give way before the disk is so full that events are refused.
+     */
+    public long keptForAbsentMembers(long usableDiskBytes) {
+        long spareBytes = usableDiskBytes - LOGS_LEFT_FREE * leastBytes;
+        return Math.clamp(spareBytes / REPLICAS_ON_A_DISK, 0, Math.min(snapshotBytes / 4, 2 * leastBytes));
+    }
+
     public long most() {
         return (long) (jitter * Math.max(snapshotBytes * 3 / 2, 2 * leastBytes));
     }

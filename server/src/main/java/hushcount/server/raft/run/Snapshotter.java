@@ -30,8 +30,8 @@ public final class Snapshotter {
     private static final Logger LOGGER = LoggerFactory.getLogger(Snapshotter.class);
     private static final long LEAST_GAIN_BYTES = 1 << 20;
 
-    /** @param keptBytes it waits until the entries after the index weigh so much */
-    private record Purge(long index, long dueNanos, long keptBytes) {}
+    /** @param keepsForAbsent whether it waits until the entries after the index weigh {@link #keptBytes} */
+    private record Purge(long index, long dueNanos, boolean keepsForAbsent) {}
 
     /** The room in which a snapshot did not fit. */
     private record Shortage(long usableBytes, long atNanos) {}
@@ -54,6 +54,7 @@ public final class Snapshotter {
     private volatile long largestFileBytes;
     private long notBeforeNanos = System.nanoTime();
     private @Nullable Shortage shortage;
+    private long keptBytes;
     private final List<Purge> purges = new ArrayList<>();
 
     /** A node writes one snapshot at a time, which bounds the extra disk and memory. */
@@ -210,7 +211,7 @@ public final class Snapshotter {
         OptionalLong due = purges.stream()
                 .filter(purge -> hurried
                         || (System.nanoTime() - purge.dueNanos() >= 0
-                                && log.weightBetween(purge.index(), Long.MAX_VALUE) >= purge.keptBytes())
+                                && log.weightBetween(purge.index(), Long.MAX_VALUE) >= (purge.keepsForAbsent() ? keptBytes : 0))
                         || System.nanoTime() - purge.dueNanos()
                                 >= tuning.longestAbsence().toNanos())
                 .mapToLong(Purge::index)
@@ -218,27 +219,19 @@ public final class Snapshotter {
         if (due.isPresent()) {
             log.purgeThrough(due.getAsLong());
             purges.removeIf(purge -> purge.index() <= due.getAsLong());
-            if (purges.stream().allMatch(purge -> purge.keptBytes() > 0) && !isErasing() && !requested) {
+            if (purges.stream().allMatch(Purge::keepsForAbsent) && !isErasing() && !requested) {
                 files.unmarkErasing();
             }
         }
     }
 
-    private void purgeAfter(Duration delay, long keptBytes) {
-        purges.add(new Purge(files.snapshotLabel().index(), System.nanoTime() + delay.toNanos(), keptBytes));
+    private void purgeAfter(Duration delay, boolean keepsForAbsent) {
+        purges.add(new Purge(files.snapshotLabel().index(), System.nanoTime() + delay.toNanos(), keepsForAbsent));
     }
 
     /** A snapshot of links costs little, and a start must replay all that follows it. */
     private boolean areLinksDue(long logWeight) {
         return isDue(logWeight, 0) || (logWeight > limit.jitter() * tuning.segmentBytes() && mayFit());
-    }
-
-    /**
-     * Each copy makes its own state files, so a member that has missed more than the log holds lacks all of the leader's. Entries
-     * are the cheaper way to catch up while they are well below that size.
-     */
-    private long logKeptForAbsentMembers() {
-        return Math.min(limit.snapshotBytes() / 4, 2 * tuning.leastLogBytes());
     }
 
     private void writeAsAsked(MachineDriver driver) throws IOException {
@@ -266,7 +259,7 @@ public final class Snapshotter {
     private void write(MachineDriver driver, boolean routine) throws IOException {
         // A snapshot with the same name would have to be deleted first, and a crash then would leave none.
         if (driver.appliedIndex() == files.snapshotLabel().position().getIndex() && files.snapshotIsSound()) {
-            purgeAfter(Duration.ZERO, 0);
+            purgeAfter(Duration.ZERO, false);
             return;
         }
         boolean erases = erasureRequested.getAndSet(false);
@@ -295,9 +288,10 @@ public final class Snapshotter {
         written.inc();
         measureSnapshot();
         if (routine && !erases) {
-            purgeAfter(tuning.catchUpWindow(), driver.keepsStateInFiles() ? logKeptForAbsentMembers() : 0);
+keptBytes = limit.keptForAbsentMembers(usableBytes());
+purgeAfter(tuning.catchUpWindow(), driver.keepsStateInFiles());
         } else {
-            purgeAfter(Duration.ZERO, 0);
+            purgeAfter(Duration.ZERO, false);
         }
         notBeforeNanos = System.nanoTime() + tuning.purgeDelay().toNanos();
     }
