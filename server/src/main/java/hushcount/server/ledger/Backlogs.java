@@ -1,8 +1,8 @@
 package hushcount.server.ledger;
 
+import hushcount.server.store.MemoryShares;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -18,9 +18,9 @@ final class Backlogs {
     /**
      * The pressures of one node that are over 1. See {@link Throttle}.
      *
-     * @param counters 0 if they keep up
+     * @param wholeNode of its counters, or of all its checkpoints together; 0 if they keep up
      */
-    record Pressures(Map<Integer, Double> byShard, double counters) {
+    record Pressures(Map<Integer, Double> byShard, double wholeNode) {
         static final Pressures NONE = new Pressures(Map.of(), 0);
 
         double of(int shard) {
@@ -28,12 +28,30 @@ final class Backlogs {
         }
     }
 
-    private final Collection<Copy> copies;
+    private final Supplier<Map<Integer, CopyBacklog>> copies;
+    private final long mostOverdueBytes;
+    private volatile long overdueBytes;
     private volatile Supplier<Duration> countersBehind = () -> Duration.ZERO;
 
-    /** The collection is a live view. */
-    Backlogs(Collection<Copy> copies) {
+    /** The supplier gives each copy's backlog by its shard. */
+    Backlogs(Supplier<Map<Integer, CopyBacklog>> copies, MemoryShares shares) {
         this.copies = copies;
+        mostOverdueBytes = shares.overdueEffects();
+    }
+
+    /** Adds up the copies' overdue checkpoints, which would cost too much for every batch. */
+    void measure() {
+        overdueBytes = copies.get().values().stream().mapToLong(CopyBacklog::overdueBytes).sum();
+    }
+
+    /** Twenty copies that are each within their own limit can be gigabytes behind together. */
+    double checkpointsPressure() {
+        return (double) overdueBytes / mostOverdueBytes;
+    }
+
+    double wholeNodePressure() {
+        double pressure = Math.max(countersPressure(), checkpointsPressure());
+        return pressure > 1 ? pressure : 0;
     }
 
     void watchCounters(Supplier<Duration> behindFor) {
@@ -42,12 +60,12 @@ final class Backlogs {
 
     Pressures pressures() {
         Map<Integer, Double> byShard = new TreeMap<>();
-        copies.forEach(copy -> byShard.put(copy.shard.id(), copy.backlog().pressure()));
+        copies.get().forEach((shard, backlog) -> byShard.put(shard, backlog.pressure()));
         byShard.values().removeIf(pressure -> pressure <= 1);
-        return new Pressures(byShard, countersPressure());
+        return new Pressures(byShard, wholeNodePressure());
     }
 
-    double countersPressure() {
+    private double countersPressure() {
         double lateSeconds = countersBehind.get().toMillis() / 1e3 - COUNTERS_GRACE_SECONDS;
         return lateSeconds > 0 ? 1 + lateSeconds / COUNTERS_RAMP_SECONDS : 0;
     }
@@ -56,11 +74,13 @@ final class Backlogs {
     List<String> describe() {
         String advice = ", so events may be slowed; if that lasts, add nodes";
         List<String> lines = new ArrayList<>();
-        for (Copy copy : copies) {
-            CopyBacklog backlog = copy.backlog();
+        copies.get().forEach((shard, backlog) -> {
             if (backlog.pressure() > 1) {
-                lines.add("ledger " + copy.shard.id() + " has " + backlog.describe() + advice);
+                lines.add("ledger " + shard + " has " + backlog.describe() + advice);
             }
+        });
+        if (checkpointsPressure() > 1) {
+            lines.add("its ledgers have " + (overdueBytes >> 20) + " MiB of effects to checkpoint" + advice);
         }
         if (countersPressure() > 1) {
             lines.add(

@@ -30,6 +30,7 @@ final class Leads implements AutoCloseable {
     private final ClusterClock clock;
     private final Map<Integer, Copy> copies;
     private final Capacity capacity;
+    private final Backlogs backlogs;
     private final Lease lease;
     private final Worker worker;
     final TimeBarrier barrier;
@@ -44,6 +45,7 @@ final class Leads implements AutoCloseable {
             ClusterClock clock,
             Map<Integer, Copy> copies,
             Capacity capacity,
+            Backlogs backlogs,
             Lease lease) {
         this.env = env;
         self = peers.self();
@@ -51,6 +53,7 @@ final class Leads implements AutoCloseable {
         this.clock = clock;
         this.copies = copies;
         this.capacity = capacity;
+        this.backlogs = backlogs;
         this.lease = lease;
         worker = new Worker(env, "ledger-leader", Urgency.VERDICT, this::lead);
         barrier = new TimeBarrier(env, peers, cluster, copies, worker::wake);
@@ -115,7 +118,7 @@ final class Leads implements AutoCloseable {
                 }
                 if (isColdWinner && takesEvents) {
                     copy.reconciler.deferToPreferred(copy.shard);
-                } else if (copy.proposer.isStrained() || !takesEvents) {
+                } else if (copy.proposer.isStrained() || backlogs.checkpointsPressure() > 1 || !takesEvents) {
                     copy.reconciler.seekRelief(copy.shard, takesEvents);
                 }
             } else {

@@ -42,6 +42,7 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
@@ -67,7 +68,7 @@ public final class LedgerService implements AutoCloseable {
     private final Capacity capacity;
     private final AuditAlarm auditAlarm;
     private final Map<Integer, Copy> copies = new ConcurrentHashMap<>();
-    private final Backlogs backlogs = new Backlogs(copies.values());
+    private final Backlogs backlogs;
     private final Heirs heirs;
     private final LeadRoom leadRoom;
     private final LeaderFitness fitness;
@@ -107,6 +108,7 @@ public final class LedgerService implements AutoCloseable {
         self = peers.self();
         this.cluster = cluster;
         auditAlarm = new AuditAlarm(directory);
+        backlogs = new Backlogs(this::copyBacklogs, new MemoryShares(env.memoryBytes()));
         lease = new Lease(env);
         processor = new ProcessorGauge(env);
         horizon = new Horizon(env, clock);
@@ -133,9 +135,9 @@ public final class LedgerService implements AutoCloseable {
                 this::leadLoad);
         this.disk = disk;
         upgrade = new Upgrade(env, peers.self(), directory, disk, capacity);
-        leads = new Leads(env, peers, cluster, clock, copies, capacity, lease);
+        leads = new Leads(env, peers, cluster, clock, copies, capacity, backlogs, lease);
         RememberedHorizon remembered = new RememberedHorizon(env, clock, directory);
-        machines = new MachineUpkeep(env, genesis, limits, raft, cluster, remembered, directory, copies.values());
+        machines = new MachineUpkeep(env, genesis, limits, raft, cluster, remembered, directory, copies.values(), backlogs);
         Surroundings surroundings = new Surroundings(raft);
         replicas = new LedgerReplicas(
                 env,
@@ -279,7 +281,7 @@ public final class LedgerService implements AutoCloseable {
                         batch.size(),
                         Math.max(
                                 own.pressure(),
-                                room.pressureOnMajority(shard.id(), shard.placement(), backlogs.countersPressure())));
+                                room.pressureOnMajority(shard.id(), shard.placement(), backlogs.wholeNodePressure())));
     }
 
     /** A preferred leader counts from its start, so that no other follower takes its memory first. */
@@ -347,6 +349,12 @@ public final class LedgerService implements AutoCloseable {
                         .toList();
     }
 
+    private Map<Integer, CopyBacklog> copyBacklogs() {
+        Map<Integer, CopyBacklog> byShard = new TreeMap<>();
+        copies.forEach((shard, copy) -> byShard.put(shard, copy.backlog()));
+        return byShard;
+    }
+
     private List<LeadRoom.Need> leadNeeds() {
         return copies.values().stream()
                 .map(copy -> new LeadRoom.Need(copy.shard.id(), copy.machine.neededBytes() - copy.machine.olderBytes(), copy.replica.isLeader()))
@@ -365,6 +373,10 @@ public final class LedgerService implements AutoCloseable {
 
     private void measure() {
         processor.sample();
+        backlogs.measure();
+        if (backlogs.checkpointsPressure() > 1) {
+            fitness.strained();
+        }
         capacity.measure(
                 copies.values().stream()
                         .mapToLong(copy -> copy.machine.listenerBytes() - copy.machine.promisedBytes())

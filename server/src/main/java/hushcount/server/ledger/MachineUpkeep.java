@@ -36,6 +36,7 @@ final class MachineUpkeep implements AutoCloseable {
     private final Genesis genesis;
     private final LedgerLimits limits;
     private final Collection<Copy> copies;
+    private final Backlogs backlogs;
     private final JudgingThreads threads;
     private final Worker upkeep;
     private final RaftHost raft;
@@ -58,7 +59,8 @@ final class MachineUpkeep implements AutoCloseable {
             ClusterView cluster,
             RememberedHorizon horizon,
             Path directory,
-            Collection<Copy> copies) {
+            Collection<Copy> copies, Backlogs backlogs) {
+this.backlogs = backlogs;
         this.cluster = cluster;
         this.directory = directory;
         this.horizon = horizon;
@@ -128,7 +130,7 @@ final class MachineUpkeep implements AutoCloseable {
      * one checkpoint can then last for minutes.
      */
     private void rankUpkeep() {
-        boolean isBehind = copies.stream().anyMatch(copy -> copy.backlog().filesPressure() > URGENT_PRESSURE);
+        boolean isBehind = backlogs.checkpointsPressure() > URGENT_PRESSURE || copies.stream().anyMatch(copy -> copy.backlog().filesPressure() > URGENT_PRESSURE);
         Optional.ofNullable(upkeepThread).ifPresent((isBehind ? Urgency.VERDICT : Urgency.BULK)::giveTo);
     }
 

@@ -51,7 +51,7 @@ final class PeerCapacity {
         peers.register(PeerMethod.ROOM, _ -> {
             ByteWriter answer = new ByteWriter().writeByte(VERSION).writeBoolean(disk.getAsBoolean());
             Backlogs.Pressures pressures = backlogs.get();
-            answer.writeLong(Double.doubleToLongBits(pressures.counters()))
+            answer.writeLong(Double.doubleToLongBits(pressures.wholeNode()))
                     .writeVarint(pressures.byShard().size());
             pressures
                     .byShard()
@@ -84,25 +84,25 @@ final class PeerCapacity {
     }
 
     /**
-     * The {@linkplain Throttle pressure} on the slowest follower that a majority needs, or on the counters of a majority of the
-     * shard's nodes if that is higher. So one slow node holds nobody up while the others answer. Never blocks.
+     * The {@linkplain Throttle pressure} on the slowest follower that a majority needs, or on a majority of the
+     * shard's nodes as a whole if that is higher. So one slow node holds nobody up while the others answer. Never blocks.
      */
-    double pressureOnMajority(int shard, Placement placement, double ownCounters) {
+    double pressureOnMajority(int shard, Placement placement, double onOwnNode) {
         List<String> members = placement.members();
         double[] onShard = new double[members.size()];
-        double[] onCounters = new double[members.size()];
+        double[] onNodes = new double[members.size()];
         int known = 0;
         for (String node : members) {
             Answer answer = node.equals(peers.self()) ? null : recentAnswer(node);
             if (answer != null) {
                 onShard[known] = answer.pressures().of(shard);
-                onCounters[known++] = answer.pressures().counters();
+                onNodes[known++] = answer.pressures().wholeNode();
             } else if (node.equals(peers.self())) {
-                onCounters[known++] = ownCounters;
+                onNodes[known++] = onOwnNode;
             }
         }
         int fasterMembers = members.size() / 2;
-        return Math.max(leastAfter(fasterMembers, onShard, known), leastAfter(fasterMembers, onCounters, known));
+        return Math.max(leastAfter(fasterMembers, onShard, known), leastAfter(fasterMembers, onNodes, known));
     }
 
     private static double leastAfter(int skipped, double[] pressures, int known) {
@@ -128,7 +128,7 @@ final class PeerCapacity {
         ByteReader in = new ByteReader(bytes);
         in.expectVersion(VERSION, "an answer about room");
         boolean disk = in.readBoolean();
-        double counters = Double.longBitsToDouble(in.readLong());
+        double wholeNode = Double.longBitsToDouble(in.readLong());
         Map<Integer, Double> byShard = new HashMap<>();
         for (int left = in.readVarint(); left > 0; left--) {
             byShard.put(in.readVarint(), Double.longBitsToDouble(in.readLong()));
@@ -137,6 +137,6 @@ final class PeerCapacity {
         while (in.hasRemaining()) {
             fullShards.add(in.readVarint());
         }
-        return new Answer(disk, fullShards, new Backlogs.Pressures(byShard, counters), clock.nanoTime());
+        return new Answer(disk, fullShards, new Backlogs.Pressures(byShard, wholeNode), clock.nanoTime());
     }
 }

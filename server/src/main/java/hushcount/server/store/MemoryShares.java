@@ -32,6 +32,11 @@ public record MemoryShares(long machine) {
         return margin() / 4 * 3;
     }
 
+    /** The effects that all copies' checkpoints may be behind by. They lie on the disk, but the state that they belong to grows with memory. */
+    public long overdueEffects() {
+        return machine / 4;
+    }
+
     /** A ledger shard splits beyond this, so that a dead node's leads can be shared out, and each opens in a second or two. */
     public long largestLead() {
         return machine / 16;

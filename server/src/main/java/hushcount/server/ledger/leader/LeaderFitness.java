@@ -122,8 +122,8 @@ public final class LeaderFitness {
         return heirs.needsWarming(shard);
     }
 
-    /** Notes that this node is too slow for a shard that it leads. */
-    void strained() {
+    /** Notes that this node is too slow for a shard that it leads, or for its copies' checkpoints. */
+    public void strained() {
         strainedNanos = clock.nanoTime();
     }
 
