@@ -1,6 +1,8 @@
 package hushcount.env;
 
+import com.sun.management.HotSpotDiagnosticMXBean;
 import com.sun.management.OperatingSystemMXBean;
+import com.sun.management.VMOption;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
@@ -110,8 +112,16 @@ final class SystemEnvironment implements Environment {
                 .toNanos();
     }
 
+    /** A collection shrinks only a heap that is over 70% free. That suits the routine ones, after which the heap grows again. */
     @Override
-    public void collectGarbage() {
+    public synchronized void collectGarbage() {
+        HotSpotDiagnosticMXBean jvm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
+        VMOption leastFree = jvm.getVMOption("MinHeapFreeRatio");
+        VMOption mostFree = jvm.getVMOption("MaxHeapFreeRatio");
+        jvm.setVMOption(leastFree.getName(), "0");
+        jvm.setVMOption(mostFree.getName(), "10");
         System.gc();
+        jvm.setVMOption(mostFree.getName(), mostFree.getValue());
+        jvm.setVMOption(leastFree.getName(), leastFree.getValue());
     }
 }
