@@ -5,6 +5,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The parts that wait for a shard's log. Once it is a quarter full it sheds flooding listeners' events, so that no one
  * listener can fill it and hold up the others. Thread-safe.
+ *
+ * <p>A part is <em>light</em> if it is far smaller than those that wait. It is taken in however slowly they move, and goes with
+ * the next entry. After an outage a producer with few events would otherwise lose its turn, again and again, to those with a large backlog.
  */
 final class Backlog {
     static final int MOST_BYTES = 8 << 20;
@@ -20,6 +24,10 @@ final class Backlog {
     private static final int PART_BYTES = 200;
     /** Behind a part that has waited so long, a new one would probably be refused in the end. */
     static final long LONG_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
+
+    private static final int LIGHT_DIVISOR = 16;
+    /** What light parts may add to one entry, so that the others keep moving. */
+    private static final int MOST_LIGHT_BYTES = 64 << 10;
 
     private final Deque<Part> parts = new ArrayDeque<>();
     private final FloodGuard floods = new FloodGuard();
@@ -41,7 +49,7 @@ final class Backlog {
     synchronized boolean hasRoom(EventBatch batch, long nowNanos) {
         return !closed
                 && bytes + batch.size() <= MOST_BYTES
-                && (parts.isEmpty() || nowNanos - parts.getFirst().arrivalNanos < LONG_WAIT_NANOS);
+                && (parts.isEmpty() || nowNanos - parts.getFirst().arrivalNanos < LONG_WAIT_NANOS || batch.size() < lightBytes());
     }
 
     /** Returns null if there is no room, or no event was left to queue. */
@@ -67,12 +75,22 @@ final class Backlog {
         return part;
     }
 
-    /** Takes the oldest part, and those after it that fit with it in that many bytes. */
+    /** Takes the oldest part, and those after it that fit with it in that many bytes. Light parts are added to that. */
     synchronized List<Part> take(int mostBytes) {
         List<Part> taken = new ArrayList<>();
+        int lightBytes = lightBytes();
         for (int left = bytes - mostBytes;
                 !parts.isEmpty() && (taken.isEmpty() || bytes - weight(parts.getFirst()) >= left); ) {
             taken.add(removeOldest());
+        }
+        int leftAfterLight = bytes - MOST_LIGHT_BYTES;
+        for (Iterator<Part> later = parts.iterator(); later.hasNext(); ) {
+            Part part = later.next();
+            if (part.batch.size() < lightBytes && bytes - weight(part) >= leftAfterLight) {
+                later.remove();
+                bytes -= weight(part);
+                taken.add(part);
+            }
         }
         return taken;
     }
@@ -83,6 +101,10 @@ final class Backlog {
             taken.add(removeOldest());
         }
         return taken;
+    }
+
+    private int lightBytes() {
+        return parts.isEmpty() ? 0 : bytes / parts.size() / LIGHT_DIVISOR;
     }
 
     private Part removeOldest() {

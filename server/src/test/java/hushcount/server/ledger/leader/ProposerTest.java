@@ -159,6 +159,17 @@ class ProposerTest {
     }
 
     @Test
+    void aLightPartGetsPastOtherProducersBacklogs() {
+        Backlog backlog = new Backlog();
+        for (int producer = 0; producer < 4; producer++) {
+            backlog.offer(batch(5_000, user -> user), 0);
+        }
+
+        assertThat(backlog.offer(batch(10, user -> user), Backlog.LONG_WAIT_NANOS)).isNotNull();
+        assertThat(backlog.take(1)).map(part -> part.batch.count()).containsExactly(5_000, 10);
+    }
+
+    @Test
     void aSteadyStreamIsPacedButOneCallerAtATimeIsNot() {
         Pace pace = new Pace(0);
         for (int entry = 0; entry <= Pace.BURST; entry++) {
