@@ -41,7 +41,9 @@ final class Backlogs {
 
     /** Adds up the copies' overdue checkpoints, which would cost too much for every batch. */
     void measure() {
-        overdueBytes = copies.get().values().stream().mapToLong(CopyBacklog::overdueBytes).sum();
+        overdueBytes = copies.get().values().stream()
+                .mapToLong(CopyBacklog::overdueBytes)
+                .sum();
     }
 
     /** Twenty copies that are each within their own limit can be gigabytes behind together. */

@@ -131,13 +131,14 @@ public final class LedgerService implements AutoCloseable {
                         .filter(_ -> !isUnderMaintenance(peers.self()))
                         .map(copy -> copy.replica),
                 heirs,
- leadRoom,
+                leadRoom,
                 this::leadLoad);
         this.disk = disk;
         upgrade = new Upgrade(env, peers.self(), directory, disk, capacity);
         leads = new Leads(env, peers, cluster, clock, copies, capacity, backlogs, lease);
         RememberedHorizon remembered = new RememberedHorizon(env, clock, directory);
-        machines = new MachineUpkeep(env, genesis, limits, raft, cluster, remembered, directory, copies.values(), backlogs);
+        machines = new MachineUpkeep(
+                env, genesis, limits, raft, cluster, remembered, directory, copies.values(), backlogs);
         Surroundings surroundings = new Surroundings(raft);
         replicas = new LedgerReplicas(
                 env,
@@ -357,7 +358,10 @@ public final class LedgerService implements AutoCloseable {
 
     private List<LeadRoom.Need> leadNeeds() {
         return copies.values().stream()
-                .map(copy -> new LeadRoom.Need(copy.shard.id(), copy.machine.neededBytes() - copy.machine.olderBytes(), copy.replica.isLeader()))
+                .map(copy -> new LeadRoom.Need(
+                        copy.shard.id(),
+                        copy.machine.neededBytes() - copy.machine.olderBytes(),
+                        copy.replica.isLeader()))
                 .toList();
     }
 

@@ -59,8 +59,9 @@ final class MachineUpkeep implements AutoCloseable {
             ClusterView cluster,
             RememberedHorizon horizon,
             Path directory,
-            Collection<Copy> copies, Backlogs backlogs) {
-this.backlogs = backlogs;
+            Collection<Copy> copies,
+            Backlogs backlogs) {
+        this.backlogs = backlogs;
         this.cluster = cluster;
         this.directory = directory;
         this.horizon = horizon;
@@ -130,7 +131,8 @@ this.backlogs = backlogs;
      * one checkpoint can then last for minutes.
      */
     private void rankUpkeep() {
-        boolean isBehind = backlogs.checkpointsPressure() > URGENT_PRESSURE || copies.stream().anyMatch(copy -> copy.backlog().filesPressure() > URGENT_PRESSURE);
+        boolean isBehind = backlogs.checkpointsPressure() > URGENT_PRESSURE
+                || copies.stream().anyMatch(copy -> copy.backlog().filesPressure() > URGENT_PRESSURE);
         Optional.ofNullable(upkeepThread).ifPresent((isBehind ? Urgency.VERDICT : Urgency.BULK)::giveTo);
     }
 

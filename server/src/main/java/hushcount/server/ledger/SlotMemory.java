@@ -87,7 +87,8 @@ final class SlotMemory {
                 long growth = Math.max(LEAST_GROWTH_BYTES, surplus / leaders.size());
                 Claim claim = claims.get(at);
                 keptForLater -= claim.leastBytes();
-                allowances[at] = Math.min(left, Math.clamp(left - keptForLater, claim.leastBytes(), claim.neededBytes() + growth));
+                allowances[at] = Math.min(
+                        left, Math.clamp(left - keptForLater, claim.leastBytes(), claim.neededBytes() + growth));
                 left -= allowances[at];
             }
         }

@@ -22,8 +22,9 @@ class BacklogsTest {
     }
 
     private static Backlogs nodeWithCopies(int count) {
-        Map<Integer, CopyBacklog> copies =
-                IntStream.rangeClosed(1, count).boxed().collect(Collectors.toMap(shard -> shard, _ -> WITHIN_ITS_LIMIT));
+        Map<Integer, CopyBacklog> copies = IntStream.rangeClosed(1, count)
+                .boxed()
+                .collect(Collectors.toMap(shard -> shard, _ -> WITHIN_ITS_LIMIT));
         var backlogs = new Backlogs(() -> copies, new MemoryShares(4L << 30));
         backlogs.measure();
         return backlogs;

@@ -55,7 +55,8 @@ class SlotMemoryTest {
     void theSlotThatEachStarvedLeaderOpensIsWithinTheBudget() {
         long[] allowances = SlotMemory.divide(2 * GB, GB, Collections.nCopies(17, LEADER));
 
-        assertThat(LongStream.of(allowances).min().orElseThrow()).isGreaterThan(LedgerLimits.DEFAULT.files().slotBytes());
+        assertThat(LongStream.of(allowances).min().orElseThrow())
+                .isGreaterThan(LedgerLimits.DEFAULT.files().slotBytes());
         assertThat(LongStream.of(allowances).sum()).isEqualTo(2 * GB);
     }
 

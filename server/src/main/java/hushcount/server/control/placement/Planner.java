@@ -163,7 +163,7 @@ public final class Planner {
             Cargo cargo = cargo(shard);
             mover.count(shard.placement(), cargo);
             if (shard.splitChild() != 0) {
-splits.count(shard);
+                splits.count(shard);
                 pool.forecast()
                         .promise(shard.placement().members(), cargo.needed().times(0.5));
             } else if (nodeReports.isLed(shard)) {
@@ -287,7 +287,9 @@ splits.count(shard);
 
     private boolean isDueToSplit(LedgerShard shard) {
         return (isTooWide(shard) || isTooLarge(shard))
-                && (mayWaitToSplit(shard) ? splits.allowsUnhurried(shard) : splits.allowsPrompt(shard, isSlowToOpen(shard)));
+                && (mayWaitToSplit(shard)
+                        ? splits.allowsUnhurried(shard)
+                        : splits.allowsPrompt(shard, isSlowToOpen(shard)));
     }
 
     /** New nodes wait for the splits of wide shards. But a cluster's first split for size also makes all other shards count as wide. */
@@ -338,7 +340,7 @@ splits.count(shard);
                 && shard.splitChild() == 0
                 && shard.rescue() == null
                 && nodeReports.isLed(shard)
-                && shard.placement().members().stream()
-.noneMatch(pool::isUnwanted) && SplitPace.hasAllCopiesReady(shard, nodeReports);
-}
+                && shard.placement().members().stream().noneMatch(pool::isUnwanted)
+                && SplitPace.hasAllCopiesReady(shard, nodeReports);
+    }
 }

@@ -35,13 +35,17 @@ final class SplitPace {
 
     static boolean hasAllCopiesReady(LedgerShard shard, NodeReports nodeReports) {
         return shard.placement().members().stream()
-                .allMatch(node -> nodeReports.ledger(node, shard.id()).filter(LedgerCopy::ready).isPresent());
+                .allMatch(node -> nodeReports
+                        .ledger(node, shard.id())
+                        .filter(LedgerCopy::ready)
+                        .isPresent());
     }
 
     /** For a split that should not be put off. A leader opens only one large child at a time. */
     boolean allowsPrompt(LedgerShard shard, boolean isSlowToOpen) {
         return splitting < MOST_SPLITS
-                && !(isSlowToOpen && leadersOfSplits.contains(shard.placement().target().getFirst()));
+                && !(isSlowToOpen
+                        && leadersOfSplits.contains(shard.placement().target().getFirst()));
     }
 
     boolean allowsUnhurried(LedgerShard shard) {

@@ -49,7 +49,9 @@ final class Backlog {
     synchronized boolean hasRoom(EventBatch batch, long nowNanos) {
         return !closed
                 && bytes + batch.size() <= MOST_BYTES
-                && (parts.isEmpty() || nowNanos - parts.getFirst().arrivalNanos < LONG_WAIT_NANOS || batch.size() < lightBytes());
+                && (parts.isEmpty()
+                        || nowNanos - parts.getFirst().arrivalNanos < LONG_WAIT_NANOS
+                        || batch.size() < lightBytes());
     }
 
     /** Returns null if there is no room, or no event was left to queue. */

@@ -63,7 +63,10 @@ public final class LeadRoom {
     synchronized long spareBytes() {
         handOvers.values().removeIf(handOver -> clock.nanoTime() - handOver.agreedNanos > HAND_OVER_NANOS);
         return Math.max(0, budgetBytes.getAsLong())
-                - needs.get().stream().filter(this::counts).mapToLong(Need::bytes).sum();
+                - needs.get().stream()
+                        .filter(this::counts)
+                        .mapToLong(Need::bytes)
+                        .sum();
     }
 
     long bytesOf(int shard) {

@@ -91,15 +91,21 @@ public final class LeaderFitness {
             Duration coldAfter,
             Duration warmsAfter,
             double shardShare,
-            double askersLedShare, long leastSpareBytes) {}
+            double askersLedShare,
+            long leastSpareBytes) {}
 
     /** A lead that this node agreed to take. No shard has the id 0. */
     private record Promise(int shard, double shardShare, long atNanos) {}
 
     /** The function gives this node's replica of a shard. */
     public LeaderFitness(
-            Clock clock, Peers peers, IntFunction<Optional<Replica>> replicas, Heirs heirs, LeadRoom room, Supplier<LeadLoad> load) {
- this.room = room;
+            Clock clock,
+            Peers peers,
+            IntFunction<Optional<Replica>> replicas,
+            Heirs heirs,
+            LeadRoom room,
+            Supplier<LeadLoad> load) {
+        this.room = room;
         this.load = load;
         this.heirs = heirs;
         this.clock = clock;
@@ -115,8 +121,8 @@ public final class LeaderFitness {
     }
 
     LeadRoom room() {
- return room;
- }
+        return room;
+    }
 
     boolean needsWarming(int shard) {
         return heirs.needsWarming(shard);
@@ -145,7 +151,11 @@ public final class LeaderFitness {
 
     /** Whether that node is at ease, has applied nearly up to that entry, and has needed no relief for so long. Never fails. */
     CompletableFuture<Boolean> isFit(String node, int shard, long lastIndex, Duration rest) {
-        return ask(node, shard, lastIndex, new Terms(rest, false, TIME_TO_WARM, Duration.ZERO, 0, 0, Math.min(0, room.spareBytes())));
+        return ask(
+                node,
+                shard,
+                lastIndex,
+                new Terms(rest, false, TIME_TO_WARM, Duration.ZERO, 0, 0, Math.min(0, room.spareBytes())));
     }
 
     /** Whether that node has applied nearly up to that entry, and would serve the shard better. Never fails. */
@@ -160,7 +170,8 @@ public final class LeaderFitness {
                         NEVER,
                         LASTING_STRAIN,
                         shard.share(),
-                        load.get().ledShare(), shortageWithout(shard.id())));
+                        load.get().ledShare(),
+                        shortageWithout(shard.id())));
     }
 
     /** The shard's other members, each time beginning with the next, so that a node that gives up all its leads shares them out. */
@@ -177,12 +188,17 @@ public final class LeaderFitness {
 
     /** Whether it takes events and has applied nearly up to that entry, however much it needs a rest. Never fails. */
     CompletableFuture<Boolean> isAble(String node, int shard, long lastIndex, Duration coldAfter) {
-        return ask(node, shard, lastIndex, new Terms(Duration.ZERO, true, coldAfter, Duration.ZERO, 0, 0, ANY_SHORTAGE));
+        return ask(
+                node, shard, lastIndex, new Terms(Duration.ZERO, true, coldAfter, Duration.ZERO, 0, 0, ANY_SHORTAGE));
     }
 
     /** The same, warm or not, if it has the memory for the shard or would still be less short than this node. */
     CompletableFuture<Boolean> canHold(String node, int shard, long lastIndex) {
-        return ask(node, shard, lastIndex, new Terms(Duration.ZERO, true, Duration.ZERO, Duration.ZERO, 0, 0, shortageWithout(shard)));
+        return ask(
+                node,
+                shard,
+                lastIndex,
+                new Terms(Duration.ZERO, true, Duration.ZERO, Duration.ZERO, 0, 0, shortageWithout(shard)));
     }
 
     /** As {@link #isAble} for a planned hand-over, which waits until the node is warm. */
@@ -191,7 +207,14 @@ public final class LeaderFitness {
                 node,
                 shard,
                 lastIndex,
-                new Terms(Duration.ZERO, true, TIME_TO_WARM, isFirstInLine ? Duration.ZERO : HEAD_START, 0, 0, ANY_SHORTAGE));
+                new Terms(
+                        Duration.ZERO,
+                        true,
+                        TIME_TO_WARM,
+                        isFirstInLine ? Duration.ZERO : HEAD_START,
+                        0,
+                        0,
+                        ANY_SHORTAGE));
     }
 
     /** As a negative number, or 0 if the other leads fit. */
@@ -209,7 +232,8 @@ public final class LeaderFitness {
                 .writeVarint(terms.coldAfter.toNanos())
                 .writeVarint(terms.warmsAfter.toNanos())
                 .writeLong(Double.doubleToLongBits(terms.shardShare))
-                .writeLong(Double.doubleToLongBits(terms.askersLedShare)).writeLong(terms.leastSpareBytes);
+                .writeLong(Double.doubleToLongBits(terms.askersLedShare))
+                .writeLong(terms.leastSpareBytes);
         return peers.call(Peers.Lane.CONTROL, node, PeerMethod.LEDGER_STAMINA, request.toByteArray(), TIMEOUT)
                 .thenApply(answer -> new ByteReader(answer).readBoolean())
                 .exceptionally(_ -> false);

@@ -6,7 +6,6 @@ import hushcount.server.raft.Replica;
 import hushcount.server.raft.ReplicaStatus;
 import hushcount.server.view.LedgerShard;
 import java.time.Duration;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -129,7 +128,7 @@ public final class PlacementReconciler {
      * are checked.
      */
     public void shedIfShort(LedgerShard shard) {
- Duration shortFor = fitness.room().shortFor();
+        Duration shortFor = fitness.room().shortFor();
         boolean isPreferred = shard.placement().target().getFirst().equals(fitness.self());
         if (shortFor.compareTo(isPreferred ? SHORTAGE_FOR_OWN_LEADS : SHORTAGE_FOR_STAND_INS) < 0 || !mayAsk()) {
             return;

@@ -211,7 +211,8 @@ public final class Snapshotter {
         OptionalLong due = purges.stream()
                 .filter(purge -> hurried
                         || (System.nanoTime() - purge.dueNanos() >= 0
-                                && log.weightBetween(purge.index(), Long.MAX_VALUE) >= (purge.keepsForAbsent() ? keptBytes : 0))
+                                && log.weightBetween(purge.index(), Long.MAX_VALUE)
+                                        >= (purge.keepsForAbsent() ? keptBytes : 0))
                         || System.nanoTime() - purge.dueNanos()
                                 >= tuning.longestAbsence().toNanos())
                 .mapToLong(Purge::index)
@@ -288,8 +289,8 @@ public final class Snapshotter {
         written.inc();
         measureSnapshot();
         if (routine && !erases) {
-keptBytes = limit.keptForAbsentMembers(usableBytes());
-purgeAfter(tuning.catchUpWindow(), driver.keepsStateInFiles());
+            keptBytes = limit.keptForAbsentMembers(usableBytes());
+            purgeAfter(tuning.catchUpWindow(), driver.keepsStateInFiles());
         } else {
             purgeAfter(Duration.ZERO, false);
         }

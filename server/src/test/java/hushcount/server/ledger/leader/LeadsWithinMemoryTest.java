@@ -50,7 +50,9 @@ class LeadsWithinMemoryTest {
 
         assertThat(nodes).map(Node::leads).containsExactlyInAnyOrder(5, 4, 3).startsWith(5);
         assertThat(moves).isEqualTo(7);
-        assertThat(SHARDS).filteredOn(shard -> preferredOf(shard).equals("a")).allMatch(shard -> "a".equals(leaders.get(shard.id())));
+        assertThat(SHARDS)
+                .filteredOn(shard -> preferredOf(shard).equals("a"))
+                .allMatch(shard -> "a".equals(leaders.get(shard.id())));
     }
 
     @Test
@@ -128,9 +130,12 @@ class LeadsWithinMemoryTest {
 
         Node(String name) {
             this.name = name;
-            room = new LeadRoom(clock, () -> budgetBytes, () -> SHARDS.stream()
-                    .map(shard -> new LeadRoom.Need(shard.id(), SHARD_BYTES, isLeaderOf(shard.id())))
-                    .toList());
+            room = new LeadRoom(
+                    clock,
+                    () -> budgetBytes,
+                    () -> SHARDS.stream()
+                            .map(shard -> new LeadRoom.Need(shard.id(), SHARD_BYTES, isLeaderOf(shard.id())))
+                            .toList());
             var fitness = new LeaderFitness(
                     clock,
                     this,
@@ -173,8 +178,16 @@ class LeadsWithinMemoryTest {
                     (_, method, arguments) -> switch (method.getName()) {
                         case "transferLeadership" -> transfers.put(shard, (String) arguments[0]);
                         case "missesAVoter" -> false;
-                        default -> new ReplicaStatus(
-                                isLeaderOf(shard) ? ReplicaStatus.Role.LEADER : ReplicaStatus.Role.FOLLOWER, 1, NAMES, true, 0, 0, 0, "");
+                        default ->
+                            new ReplicaStatus(
+                                    isLeaderOf(shard) ? ReplicaStatus.Role.LEADER : ReplicaStatus.Role.FOLLOWER,
+                                    1,
+                                    NAMES,
+                                    true,
+                                    0,
+                                    0,
+                                    0,
+                                    "");
                     });
         }
     }

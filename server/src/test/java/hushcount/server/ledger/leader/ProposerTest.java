@@ -165,7 +165,8 @@ class ProposerTest {
             backlog.offer(batch(5_000, user -> user), 0);
         }
 
-        assertThat(backlog.offer(batch(10, user -> user), Backlog.LONG_WAIT_NANOS)).isNotNull();
+        assertThat(backlog.offer(batch(10, user -> user), Backlog.LONG_WAIT_NANOS))
+                .isNotNull();
         assertThat(backlog.take(1)).map(part -> part.batch.count()).containsExactly(5_000, 10);
     }
 

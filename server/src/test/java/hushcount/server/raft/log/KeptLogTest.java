@@ -14,7 +14,8 @@ class KeptLogTest {
     void theLogsKeptForAbsentMembersGiveWayAsTheFilesFillTheDisk() {
         long logBytes = 0;
         for (long fileBytes = GIB; fileBytes <= 28 * GIB; fileBytes += GIB / 64) {
-            var limit = new LogLimit(fileBytes / REPLICAS, Tuning.forDisk(DISK_BYTES).leastLogBytes(), 1);
+            var limit = new LogLimit(
+                    fileBytes / REPLICAS, Tuning.forDisk(DISK_BYTES).leastLogBytes(), 1);
             logBytes = REPLICAS * limit.keptForAbsentMembers(DISK_BYTES - fileBytes - logBytes);
 
             assertThat(DISK_BYTES - fileBytes - logBytes).isGreaterThan(3 * GIB);
