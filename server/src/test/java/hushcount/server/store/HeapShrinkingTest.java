@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.env.Environment;
 import java.io.IOException;
-import java.lang.ref.Reference;
 import java.nio.file.Path;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
@@ -33,14 +32,14 @@ class HeapShrinkingTest {
 
     /** Prints the heap's mebibytes after a collection. */
     static final class CrowdedHeap {
+        private static final byte[][] BLOCKS = new byte[700][1 << 20];
+
         private CrowdedHeap() {}
 
         static void main() {
-            byte[][] blocks = new byte[700][1 << 20];
-            Arrays.fill(blocks, LIVE_MEBIBYTES, blocks.length, new byte[0]);
+            Arrays.fill(BLOCKS, LIVE_MEBIBYTES, BLOCKS.length, new byte[0]);
             Environment.SYSTEM.collectGarbage();
             System.out.println(Runtime.getRuntime().totalMemory() >> 20);
-            Reference.reachabilityFence(blocks);
         }
     }
 }
