@@ -6,7 +6,7 @@ import java.util.stream.Stream;
 /**
  * A rise of self-set caps within their day. From {@code minute} of the day on, the caps have {@code factor} times the points
  * that the day began with, and counts get a further tree of independent noise, √factor times as large. A listener's account
- * stays in the day's first points, and each charge is divided by the factor. docs/internals/privacy.md proves that this keeps the budget.
+ * stays in the day's first points, and each charge is divided by the factor. docs/internals/privacy-proof.md proves that this keeps the budget.
  *
  * <p>Rises cut a day into <i>periods</i>, which are numbered from 0.
  */

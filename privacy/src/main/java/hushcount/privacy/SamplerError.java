@@ -1,7 +1,7 @@
 package hushcount.privacy;
 
 /**
- * How far computing noise in doubles can move the probabilities of one listener's keys; docs/internals/privacy.md derives it.
+ * How far computing noise in doubles can move the probabilities of one listener's keys; docs/internals/privacy-proof.md derives it.
  *
  * @param sum over those keys, of the largest log-ratio between a key's computed and ideal distribution
  * @param sumOfSquares of the same log-ratios

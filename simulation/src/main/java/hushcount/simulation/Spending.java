@@ -83,7 +83,7 @@ final class Spending {
                 .sum();
     }
 
-    /** b(l) of the level at which two minutes part, from step 2 of the proof in docs/internals/privacy.md. */
+    /** b(l) of the level at which two minutes part, from step 2 of the proof in docs/internals/privacy-proof.md. */
     private double overlap(int minute, int other) {
         int differing = Minutes.ofDay(minute) ^ Minutes.ofDay(other);
         if (differing == 0 || caps.repeats() == Repeats.SQUARED) {

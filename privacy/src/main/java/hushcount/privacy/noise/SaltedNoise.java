@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
 
 /**
  * The tree's noise, drawn from left to right, so that a new salt changes no earlier minute and makes all later ones
- * independent given the earlier. Whatever the salts, the noise has the tree's distribution; docs/internals/privacy.md proves it.
+ * independent given the earlier. Whatever the salts, the noise has the tree's distribution; docs/internals/privacy-proof.md proves it.
  *
  * <p>A <em>block</em> is the minutes under a node, and its <em>total</em> the noise on their sum. A salt covers the largest
  * blocks that follow its first minute. Each one's total is drawn given all earlier minutes, and is then halved by the nodes'

@@ -101,7 +101,7 @@ class SamplerTest {
         }
     }
 
-    /** From Python's HMAC, OpenSSL's AES and mpmath, following the recipe in docs/internals/privacy.md. */
+    /** From Python's HMAC, OpenSSL's AES and mpmath, following the recipe in docs/internals/privacy-proof.md. */
     @Test
     void gaussiansAgreeWithAnIndependentImplementation() {
         int[] nodes = {0, 1, 2, 1024, 1743};

@@ -106,7 +106,7 @@ public record Rules(
                 kinds);
     }
 
-    /** b(l), from step 2 of the proof in docs/internals/privacy.md. */
+    /** b(l), from step 2 of the proof in docs/internals/privacy-proof.md. */
     public static List<Double> spaced(List<Double> levelShares) {
         List<Double> overlaps = new ArrayList<>();
         double above = 0;
