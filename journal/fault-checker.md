@@ -123,7 +123,7 @@ What they taught:
 
 ## Bugs found
 
-None of P1 to P5 was broken in the runs that [docs/internals/faults.md](../docs/internals/faults.md#the-checker) sums up.
+None of P1 to P5 was broken in the runs that [docs/internals/faults.md](../docs/internals/fault-tests.md#the-checker) sums up.
 
 **A refused event was counted, since fixed.** In a run of `bench/network-faults`, one count was 1 above its bounds from
 the minute in which a one-way cut healed, on a key kept for events at the edges of time. The likely cause is that a forwarding node

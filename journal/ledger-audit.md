@@ -1,7 +1,7 @@
 # The copies' audit
 
 **The problem.** Once only the leader judges, its mistakes reach every copy. The first audit had four gaps, which a review of the code found. A failure stopped one copy, and only until it restarted. A shard without
-checkpoints was never audited, and neither were a day's last effects. The rows of tallies, activity and delays were not checked at all. [The proof](../docs/internals/privacy.md#the-copies-audit-the-leader) says what is checked now.
+checkpoints was never audited, and neither were a day's last effects. The rows of tallies, activity and delays were not checked at all. [The proof](../docs/internals/privacy-proof.md#the-copies-audit-the-leader) says what is checked now.
 These choices were made by reasoning, and the figures are arithmetic.
 
 | Question | Chosen | Passed over, and why |

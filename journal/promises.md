@@ -5,7 +5,7 @@ A test was matched to a promise by the manual or by its methods' names, and was 
 
 | Check | Is |
 |---|---|
-| Record | [The checker](../docs/internals/faults.md#the-checker), which records what clients send and get while real nodes fail. `FaultsIT` runs it. |
+| Record | [The checker](../docs/internals/fault-tests.md#the-checker), which records what clients send and get while real nodes fail. `FaultsIT` runs it. |
 | Runs | That model's own recorders, which share no code with the checker. They are [described below](#the-independent-runs), and are not among the tests. |
 
 ## The brief
@@ -20,7 +20,7 @@ A test was matched to a promise by the manual or by its methods' names, and was 
 | A release whose budget is in doubt is withheld. | Record, Runs, `WithholdingIT` |
 | Recovery draws no new noise for what was published, and noise needs no state for each key. | Record, Runs, `NoisyClusterIT`. **Unchecked** at 300 million keys. |
 | Late events and a threefold spike do not hold up a minute. | Record, `OverloadIT`. The delay is measured, and no test limits it. |
-| Live counts hide whether any one listener took part, within a daily budget, with tree noise and private choice of keys. | [The proof](../docs/internals/privacy.md#the-proof), [the audit](../docs/internals/privacy-audit.md), `AuditTest` |
+| Live counts hide whether any one listener took part, within a daily budget, with tree noise and private choice of keys. | [The proof](../docs/internals/privacy-proof.md), [the audit](../docs/internals/privacy-audit.md), `AuditTest` |
 | Some 300 million keys get 1,440 counts a day, on many machines. | **Unchecked** at that size. [Results](../docs/results.md) has the largest runs. |
 
 ## Answers to [producers](../docs/reference/http-api.md#sending-events)

@@ -20,7 +20,7 @@ useful share. More points alone cannot serve both: the noise is frozen with them
 
 ## How caps change
 
-[privacy.md](../docs/internals/privacy.md#10-caps-that-rise-within-a-day) has the proof. These designs were weighed on paper, and only the last of each table was built.
+[privacy.md](../docs/internals/privacy-proof.md#10-caps-that-rise-within-a-day) has the proof. These designs were weighed on paper, and only the last of each table was built.
 
 | The budget | Why not, or why |
 |---|---|

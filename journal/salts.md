@@ -14,7 +14,7 @@ A minute can be published twice only if the controller forgets it. So the contro
 | **Keep the seed while running processes remember its uses** | Chosen |
 
 Each of the controller's processes remembers, in memory only, which minutes the seed has served. The leader claims a release's minutes from a majority of them before it logs the release. That is a write-once register which no disk can
-roll back, so [the proof](../docs/internals/privacy.md#7-derived-noise-is-never-reused) needs nothing of terms, logs or timing. A restarted process is a stranger to the register. The leader hands the seed to a new set of processes by
+roll back, so [the proof](../docs/internals/privacy-proof.md#7-derived-noise-is-never-reused) needs nothing of terms, logs or timing. A restarted process is a stranger to the register. The leader hands the seed to a new set of processes by
 claiming all remaining minutes from the old set, so restarts in turn cost no salt either.
 
 **Measured.** In one simulated run of five nodes with eight stops and the mishaps beside them, a day had 13 salts while ledgers still drew tags. It now has 2: the first, and one after three of the nodes had restarted within three seconds.

@@ -8,7 +8,7 @@
 without its knowing, and judging those entries takes the listeners' caps and ids.
 
 **Fix.** The leader now [logs rows beside the effects](../judging-once.md), so no entry needs the listeners to be counted. Erasure destroys [a day's keys](../ledger-files.md), and needs no leader, memory or room.
-`RememberedHorizon` keeps the lateness, the groups and the last trusted time on disk, so it needs no controller either. [Replication](../../docs/internals/replication.md#erasing-listeners) has the rules.
+`RememberedHorizon` keeps the lateness, the groups and the last trusted time on disk, so it needs no controller either. [Replication](../../docs/internals/ledger.md#erasing-listeners) has the rules.
 A day that an older format began is erased by [rewriting the log](../older-day.md).
 
 **Limits that stay.** A node that restarts alone is late by its downtime, and up to a minute for each restart: a restart after the horizon looks the same as one before it with a clock that is ahead.
