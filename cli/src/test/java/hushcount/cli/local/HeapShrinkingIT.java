@@ -1,4 +1,4 @@
-package hushcount.server.store;
+package hushcount.cli.local;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,7 +9,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 
-class HeapShrinkingTest {
+class HeapShrinkingIT {
     private static final int LIVE_MEBIBYTES = 200;
     private static final int YOUNG_MEBIBYTES = 384;
 
