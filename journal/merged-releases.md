@@ -34,5 +34,5 @@ Only the chosen options were built.
 ## What is left
 
 - Look-ups that all name different keys were not measured alone. Their profile is flat: the request's own thread, a seek in every run, and the hand-overs between threads.
-- The ranking that starts a whole merge waits for it. With a million rows on the overloaded machine, one took 8.4 s where the others took 0.3 s.
+- [Floods still delay verdicts](bugs/H112.md).
 - Rankings over several days are kept only as whole answers.

@@ -17,4 +17,4 @@ those bars were set under the old salt. So the close set them all again while th
 
 **What is left.** A node of one core still acknowledges such a burst faster than it counts it, since events are slowed only once the counters have been behind for 10 s. A rise of the caps is known only at the seal, so that release still waits for one short bar for each unlisted key.
 
-**Tests.** `CandidatesTest` and `NoiseWorkUnderElectionsTest` count the Gaussians. `SamplerTest` and `GoldenTest` hold the bits.
+**Tests.** `CandidatesTest` and `NoiseWorkUnderElectionsTest` count the Gaussians. `SamplerTest` and `GoldenTest` hold the bits. `BacklogsTest` has the part that is left, as a known bug.

@@ -25,6 +25,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -103,11 +104,31 @@ class ChartsTest extends WithStagedNode {
         }
     }
 
+    /** A ranking of groups needs every row, so it waits for a merge that is under way. */
+    private void awaitMerge(Stop stop) throws Exception {
+        ask(busy, READERS.getFirst(), stop, SELECTIONS.get(2), List.of("label"), 1);
+    }
+
+    @Test
+    void oneAnalystsRankingsDoNotWaitForTheMergeThatTheyStart() throws Exception {
+        Stop stop = stop(StagedController.LATEST, 0);
+        Selection artist = SELECTIONS.get(2);
+        node.counters.pagesFlow = new CompletableFuture<>();
+        askOften(stop, artist, 60);
+        assertThat(ask(busy, READERS.getFirst(), stop, artist, null, 70))
+                .isEqualTo(ask(newAccess(), READERS.getFirst(), stop, artist, null, 70));
+
+        node.counters.pagesFlow.complete(null);
+        askOften(stop, artist, 80);
+        assertSameWithoutCounters(READERS.getFirst(), stop, artist, null);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {0, 60})
     void aMergedReleaseAnswersNewQuestionsByteForByteWithoutTheCounters(int periodMinutes) throws Exception {
         Stop stop = stop(StagedController.LATEST, periodMinutes);
         askOften(stop, SELECTIONS.get(2), 60);
+        awaitMerge(stop);
         for (Token reader : READERS) {
             for (Selection selection : SELECTIONS) {
                 assertSameWithoutCounters(reader, stop, selection, null);
@@ -148,6 +169,7 @@ class ChartsTest extends WithStagedNode {
         Stop stop = stop(StagedController.LATEST - 1, 0);
         Selection artist = SELECTIONS.get(2);
         askOften(stop, artist, 60);
+        awaitMerge(stop);
         node.post("operator", "/v1/catalogue", "text/csv", "track,artist\nt2198,Artist 8\n");
 
         for (Stop asked : List.of(stop, stop(StagedController.LATEST, 0))) {

@@ -2,6 +2,7 @@ package hushcount.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.fixtures.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
@@ -29,6 +30,17 @@ class ReadPaceTest {
                 .toList();
         assertThat(waits.getLast()).isEqualTo(Duration.ofSeconds(1));
         assertThat(waits.stream().filter(_ -> pace.admitsUrgent(0))).hasSize(200);
+    }
+
+    /** Only their threads' low priority keeps such reads from the time that verdicts need. */
+    @Test
+    @KnownBug(ids = "H112", shownBy = "the wait after two seconds of large reads")
+    void aFloodOfLargeReadsGetsNoMoreThanHalfOfACore() {
+        ReadPace pace = new ReadPace(1, 0);
+        for (int read = 0; read < 100; read++) {
+            read(pace, 0, Duration.ofMillis(20));
+        }
+        assertThat(pace.reserve(0)).as("the wait after two seconds of large reads").isGreaterThan(Duration.ofSeconds(3));
     }
 
     private static Duration read(ReadPace pace, long now, Duration threadTime) {

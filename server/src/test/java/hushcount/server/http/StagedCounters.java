@@ -38,6 +38,10 @@ final class StagedCounters implements CounterReader {
     private static final long TALLIED_A_MINUTE = 100_000;
 
     final AtomicInteger callsUntilFailure = new AtomicInteger(Integer.MAX_VALUE);
+
+    /** Pages of listed rows are answered once this is complete. */
+    volatile CompletableFuture<Void> pagesFlow = CompletableFuture.completedFuture(null);
+
     private final NavigableMap<byte[], Long> playsAMinute = new ConcurrentSkipListMap<>(Arrays::compareUnsigned);
 
     private final NavigableMap<byte[], Integer> listings = new ConcurrentSkipListMap<>(Arrays::compareUnsigned);
@@ -164,7 +168,7 @@ final class StagedCounters implements CounterReader {
             Topology topology, Published day, Integer since, int minute, KeyFilter filter, byte[] after) {
         List<Row> rows =
                 rows(day, since, minute, filter, after).limit(PAGE_ROWS).toList();
-        return answer(() -> new Page(rows, rows.size() < PAGE_ROWS));
+        return pagesFlow.thenCompose(_ -> answer(() -> new Page(rows, rows.size() < PAGE_ROWS)));
     }
 
     @Override

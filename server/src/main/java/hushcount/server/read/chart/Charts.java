@@ -32,12 +32,15 @@ import java.util.stream.Stream;
  *   <li>Once several questions have needed more than the head, the whole release is merged, if it fits.
  * </ol>
  *
- * A release starts at the step that the minute before it reached.
+ * A release starts at the step that the minute before it reached. Merging a million rows takes seconds, so a few rankings still go to the
+ * counters meanwhile, and one analyst does not notice it. A flood waits for the merge, which it would otherwise starve.
  */
 public final class Charts {
     static final int HEAD_ROWS = 4096;
     static final int QUESTIONS_FOR_HEAD = 3;
     static final int QUESTIONS_FOR_WHOLE = 4;
+
+    private static final int RANKINGS_THAT_PASS_A_MERGE = 8;
 
     /** The head and the whole. */
     private static final int FREE_MERGES = 2;
@@ -61,7 +64,11 @@ public final class Charts {
         }
     }
 
-    private record Demand(AtomicInteger questions, AtomicInteger beyondHead, AtomicInteger merges) {}
+    private record Demand(AtomicInteger questions, AtomicInteger beyondHead, AtomicInteger merges, AtomicInteger passedMerge) {
+        Demand() {
+            this(new AtomicInteger(), new AtomicInteger(), new AtomicInteger(), new AtomicInteger());
+        }
+    }
 
     private record ChartName(Stop.Id stop, int keyIndex, boolean whole) {}
 
@@ -118,11 +125,15 @@ public final class Charts {
             stopId = stop.id();
             subject = Subject.of(stop, filter.keyIndex());
             demand = demands.getOrPut(
-                    subject, new Demand(new AtomicInteger(), new AtomicInteger(), new AtomicInteger()), ENTRY_BYTES);
+                    subject, new Demand(), ENTRY_BYTES);
             demand.questions.incrementAndGet();
         }
 
         Optional<Stream<Reading>> largest(int n) {
+            if (wantsWhole() && !isWholeReady() && demand.passedMerge.incrementAndGet() <= RANKINGS_THAT_PASS_A_MERGE) {
+                var unused = merging(true).thenApply(chart -> chart.filter(_ -> needsIndex()).map(this::indexing));
+                return Optional.empty();
+            }
             return whole().or(this::head).flatMap(chart -> {
                 int[] ranks = matching(chart).limit(n).toArray();
                 if (chart.isWhole()
@@ -151,36 +162,40 @@ public final class Charts {
         /** If the charts in demand do not fit together, merging one drops another. So a subject must earn each further merge. */
         private boolean mayUse(boolean whole) {
             return demand.merges.get() < FREE_MERGES + demand.questions.get() / QUESTIONS_PER_FURTHER_MERGE
-                    || kept.get(new ChartName(stopId, subject.keyIndex, whole)).isPresent();
+                    || kept.get(chartName(whole)).isPresent();
         }
 
         private Optional<Chart> head() {
             return hasReached(Demand::questions, QUESTIONS_FOR_HEAD) && mayUse(false)
-                    ? merged(false)
+                    ? Waiting.awaitCounters(merging(false))
                     : Optional.empty();
         }
 
-        private Optional<Chart> whole() {
-            DayAndKey listing = new DayAndKey(Minutes.day(subject.minute), subject.keyIndex);
-            if (!hasReached(Demand::beyondHead, QUESTIONS_FOR_WHOLE)
-                    || !mayUse(true)
-                    || tooLargeFrom.get(listing).orElse(Integer.MAX_VALUE) <= subject.minute) {
-                return Optional.empty();
-            }
-            Optional<Chart> chart = merged(true);
-            if (chart.isEmpty()) {
-                tooLargeFrom.put(listing, subject.minute, ENTRY_BYTES);
-            }
-            return chart;
+        private boolean wantsWhole() {
+            return hasReached(Demand::beyondHead, QUESTIONS_FOR_WHOLE)
+                    && mayUse(true)
+                    && subject.minute < tooLargeFrom.get(listing()).orElse(Integer.MAX_VALUE);
         }
 
-        private Optional<Chart> merged(boolean whole) {
+        private boolean isWholeReady() {
+            return isMade(chartName(true)) && (!needsIndex() || isMade(indexName(true)));
+        }
+
+        private Optional<Chart> whole() {
+            return wantsWhole() ? Waiting.awaitCounters(merging(true)) : Optional.empty();
+        }
+
+        private CompletableFuture<Optional<Chart>> merging(boolean whole) {
             return shared(
-                    new ChartName(stopId, subject.keyIndex, whole),
+                    chartName(whole),
                     () -> {
                         demand.merges.incrementAndGet();
                         ChartMerge merge = new ChartMerge(env, counters, stop, subject.keyIndex, mostChartBytes);
-                        return whole ? merge.ofAll() : merge.ofLargest(HEAD_ROWS);
+                        Optional<Chart> chart = whole ? merge.ofAll() : merge.ofLargest(HEAD_ROWS);
+                        if (chart.isEmpty()) {
+                            tooLargeFrom.put(listing(), subject.minute, ENTRY_BYTES);
+                        }
+                        return chart;
                     },
                     chart -> chart.map(Chart::heapBytes).orElse(0L));
         }
@@ -194,24 +209,43 @@ public final class Charts {
         }
 
         private IntStream candidates(Chart chart) {
-            if (filter.fields().isEmpty()
+            return needsIndex() ? Waiting.awaitCounters(indexing(chart)).candidates(filter) : IntStream.range(0, chart.size());
+        }
+
+        private boolean needsIndex() {
+            return !(filter.fields().isEmpty()
                     && filter.details().isEmpty()
                     && filter.words().requiredWords().isEmpty()
-                    && filter.scope().where().isEmpty()) {
-                return IntStream.range(0, chart.size());
-            }
-            return shared(
-                            new IndexName(new ChartName(stopId, subject.keyIndex, chart.isWhole()), catalogue.id()),
-                            () -> new ChartIndex(
-                                    chart, stop.release().keyFields().get(subject.keyIndex), catalogue),
-                            ChartIndex::heapBytes)
-                    .candidates(filter);
+                    && filter.scope().where().isEmpty());
         }
+
+        private CompletableFuture<ChartIndex> indexing(Chart chart) {
+            return shared(
+                    indexName(chart.isWhole()),
+                    () -> new ChartIndex(chart, stop.release().keyFields().get(subject.keyIndex), catalogue),
+                    ChartIndex::heapBytes);
+        }
+
+        private DayAndKey listing() {
+            return new DayAndKey(Minutes.day(subject.minute), subject.keyIndex);
+        }
+
+        private ChartName chartName(boolean whole) {
+            return new ChartName(stopId, subject.keyIndex, whole);
+        }
+
+        private IndexName indexName(boolean whole) {
+            return new IndexName(chartName(whole), catalogue.id());
+        }
+    }
+
+    private boolean isMade(Record name) {
+        return kept.get(name).filter(CompletableFuture::isDone).isPresent();
     }
 
     /** Makes a value once for all who ask, on a thread that yields to verdicts and releases. A failure is not kept. */
     @SuppressWarnings("unchecked") // Each type of name has one type of value.
-    private <T> T shared(Record name, Supplier<T> make, ToLongFunction<T> heapBytes) {
+    private <T> CompletableFuture<T> shared(Record name, Supplier<T> make, ToLongFunction<T> heapBytes) {
         CompletableFuture<T> own = new CompletableFuture<>();
         Optional<CompletableFuture<?>> earlier = kept.putIfAbsent(name, own, ENTRY_BYTES);
         if (earlier.isEmpty()) {
@@ -231,6 +265,6 @@ public final class Charts {
                     })
                     .start();
         }
-        return Waiting.awaitCounters((CompletableFuture<T>) earlier.orElse(own));
+        return (CompletableFuture<T>) earlier.orElse(own);
     }
 }
