@@ -98,3 +98,5 @@ bug of the last round of testing: who found it, its cause, the fix and the test.
 | | [layout.md](layout.md) | Modules, packages, and the classes that were renamed |
 | | [test-queue.md](test-queue.md) | Running the tests of all modules from one queue |
 | | [runs-of-1.0.0.md](runs-of-1.0.0.md) | The figures of the first release, on one machine and on many |
+| | [earlier-results.md](earlier-results.md) | The figures of 2.0.0 and 3.0.0 |
+| | [earlier-releases.md](earlier-releases.md) | What 2.0.0 and 3.0.0 added and fixed |

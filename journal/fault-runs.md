@@ -45,7 +45,7 @@ The last five have stored format 4. The two largest runs compare each event's tw
 
 ## On separate machines
 
-[Results](../docs/results.md#faults-on-separate-machines) has the newest runs.
+[Results](../journal/earlier-results.md#faults-on-separate-machines) has the newest runs.
 
 ### 2.0.0, before storing copies and cells
 

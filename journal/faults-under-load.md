@@ -4,7 +4,7 @@
 
 The fault checker kept every event, so it could send a few thousand a second. At the rates that the product is for, a restarted node took minutes to
 come up, one slow disk held acknowledgements for 8 s, and shards were seen without a leader for 9 and 22 s while a majority of their nodes was up.
-[The results](../docs/results.md#faults-under-load) have the last run. Three shorter ones before it found what follows.
+[The results](../journal/earlier-results.md#faults-under-load) have the last run. Three shorter ones before it found what follows.
 
 ## Measuring
 

@@ -223,7 +223,7 @@ Not checked here: wrong clocks, full or damaged disks, destroyed machines, self-
 ## Checking the new replication and shuffle
 
 Storing copies, votes before loading, shrinking groups, pushed rows and cells were all new, so a model that had written none of them listed the promises again and checked them from
-outside. [The results](../docs/results.md#faults-on-separate-machines) have the figures. The six clusters ran once, side by side, and nothing was repeated.
+outside. [The results](../journal/earlier-results.md#faults-on-separate-machines) have the figures. The six clusters ran once, side by side, and nothing was repeated.
 
 | Promise | Evidence |
 |---|---|
@@ -281,7 +281,7 @@ when they lag, so that a spike slows producers and not a failover. Third, pace s
 
 ## Forty-eight servers with pushed rows
 
-All runs had the same 48 one-core servers, and 48 producers on six six-core machines. The counts were right in each. [Results](../docs/results.md#one-core-servers) has the last three.
+All runs had the same 48 one-core servers, and 48 producers on six six-core machines. The counts were right in each. [Results](../journal/earlier-results.md#one-core-servers) has the last three.
 
 | Build | Offered in each minute, millions a second | Acknowledged | Ack p99, s | Lag, s | Leads offered |
 |---|---|---|---|---|---|

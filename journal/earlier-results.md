@@ -1,0 +1,185 @@
+# Figures of 2.0.0 and 3.0.0
+
+These were measured before the present ledger and estimator. [The manual](../docs/results.md) has today's.
+
+## Ordinary days
+
+These are of paced days, and of versions 2 and 3 of the estimator. Ten million listeners, simulated whole, at epsilon 2 and delta 1e-9. Rows that name no day are the second day's.
+
+| Useful share (right share) | Playlists day | × tuned DP-SQLP | Albums day | × tuned DP-SQLP |
+|---|---|---|---|---|
+| **The defaults, `estimate`** | 20.9% (77%) | 2.21 | 14.4% (75%) | 2.39 |
+| **The defaults, `count`** | 8.9% | 0.95 | 6.2% | 1.03 |
+| Without known keys, `estimate` | 19.7% (81%) | 2.09 | 13.6% (79%) | 2.26 |
+| With `lookups = "listed"`, `estimate` | 21.6% (72%) | 2.29 | 14.8% (70%) | 2.47 |
+| With a catalogue and 3.0.0's preferred keys, `estimate` | 22.1% (81%) | 2.34 | 15.0% (79%) | 2.50 |
+| The same, `count` | 16.2% | 1.72 | 10.7% | 1.78 |
+| DP-SQLP, tuned | 9.4% | 1.00 | 6.0% | 1.00 |
+| The same, lent estimates | 16.7% | 1.77 | 9.9% | 1.65 |
+| The same, lent estimates and known keys | 18.1% | 1.92 | 10.7% | 1.78 |
+| DP-SQLP as published | 3.3% | 0.35 | 2.2% | 0.36 |
+| The plain binary tree | 8.7% | 0.92 | 5.3% | 0.88 |
+| Fresh noise on every release | 2.0% | 0.21 | 1.2% | 0.20 |
+| One Honaker tree for both counts and selection | 10.6% | 1.12 | 6.4% | 1.07 |
+
+So the mechanism's own gain, over a DP-SQLP that is lent all the post-processing, is 1.16 and 1.34 times.
+
+| | Playlists day | Albums day |
+|---|---|---|
+| Points and per key; with preferred keys | 210, 5; 160, 5 | 320, 7; 240, 6 |
+| Events refused; with preferred keys | 16%; 27% | 19%; 33% |
+| Refused at 00:00, 12:00 and 23:00 | 2%, 15%, 27% | 2%, 18%, 34% |
+| Keys listed | 32,747 | 36,828 |
+| Useful share if looked-up keys count, listed or not | 27.7% | 19.5% |
+| Median minutes until one of 12 new hits is listed in the largest region | 117 | 118 |
+| If they are among a catalogue's 10,000 releases; with preferred keys too | 91, 84 | 87, 81 |
+
+A catalogue alone leaves the useful share as it is.
+
+In multiples of one Gaussian release, a count's noise has an RMS over the day of 4.29 under self-set caps, 4.93 under fixed
+caps, and 3.70 without estimates.
+
+## Heavy days
+
+Forty million listeners at the default settings, without known keys. For each range of sizes one region is simulated, with up to a billion events, and its counts are
+multiplied for the others. That multiplies their chance too, so **these figures err low**: with half as many events the first row is 42.1% (59%).
+
+| | Points, per key | Refused | `estimate`: useful share (right share) | `count` |
+|---|---|---|---|---|
+| Full rate, if the caps cannot rise | 120, 4 | 97% | 45.0% (67%) | 0.2% |
+| Second day | 4,000, 23 | 46% | 53.1% (75%) | 7.7% |
+| Third day | 7,500, 31 | 30% | 51.9% (78%) | 20.0% |
+
+## The cost of 3.0.0's fixes
+
+`bench/run main --minutes 1 --quick` on one 32-core AMD EPYC machine, offered 1.5 million events a second. The two builds ran in turn, three times each. Each cell is the median, then the range.
+
+| | 2.0.0 | 3.0.0 (61f53bf6) |
+|---|---|---|
+| Events per CPU-second | 485,500 (379,100 to 497,500) | 438,100 (411,800 to 459,700) |
+| Acknowledgements, p50, ms | 179 (179 to 194) | 175 (171 to 186) |
+| Acknowledgements, p99, ms | 257 (237 to 931) | 235 (227 to 319) |
+| Release lag, s | 0.48 (0.45 to 0.72) | 1.66 (1.17 to 1.90) |
+| Memory, MB | 11,443 (11,238 to 11,569) | 12,037 (11,905 to 12,216) |
+
+**A release comes three to four times later.** A minute is now saved before it is published, and a new salt tests every unlisted key again. Each run has one release, and the two causes were not measured apart.
+The median throughput is a tenth lower, and the ranges overlap only because one run of 2.0.0 waited for its host's processors. Each sync of a log now also syncs a directory, which may cost more on a slower disk.
+
+## Large clusters
+
+`bench/run fleet` on 3.0.0, with 200 producers, light listeners (65 to 67 events each), a third of the events on one key, and a tenth late. The caps were 672 points and 25 a key, so nothing
+was refused. The servers were virtual machines of one core and 4 GiB in three zones, with TLS, real noise and cells. Their speeds differ up to twofold, and their network uses their own core. Each size ran once.
+In the rows with a loss, 1% of the servers were killed or frozen for good, 2 s before a minute's end.
+
+| Servers | Offered, millions a second | Minutes | Acknowledged | Ack p50; p99, s | Lag until a release is named; until a chart is served, s | Look-up p99, ms |
+|---|---|---|---|---|---|---|
+| 258 | 1.5 | 3 | 1.5 | 0.46; 0.63 to 1.03 | 0.5 to 0.9; 0.7 to 1.0 | 34 to 177 |
+| | 4.5 | 1 | 4.5 | 0.47; 0.72 | 0.6; 0.7 | 47 |
+| | 4.5, with a loss | 3 | 4.4 to 4.6 | 0.47; 0.81 to 1.60 | 0.6 to 1.1; 1.0 to 1.4 | 38 to 51 |
+| | 12 | 2 | 12.0 | 0.55; 0.84 to 0.92 | 0.7; 0.9 | 41 |
+| | 20 | 2 | 19.9 | 0.77; 1.44 to 1.84 | 1.3 to 2.4; 1.7 to 2.6 | 59 |
+| 798 | 1.5 | 1 | 1.5 | 0.76; 0.99 | 1.1; 1.7 | 403 |
+| | 4.5 | 1 | 4.5 | 0.65; 0.98 | 0.7; 1.2 | 56 |
+| | 4.5, with a loss | 2 | 4.4 to 4.6 | 0.65; 0.83 to 1.58 | 1.1; 2.2 | 47 |
+| | 20 | 2 | 19.7 to 20.1 | 0.7; 1.06 to 1.37 | 1.0; 1.5 to 1.8 | 73 |
+| | **45** | 2 | **44.0 and 45.2** | 1.1; 3.2 | 3.1 and 1.5; 3.8 and 1.6 | 82 |
+
+The runs took 5.2 and 8.7 billion events, on 536 and 760 million keys. In each, 20,000 values agreed with the acknowledgements within their noise, and read the same again.
+They do not show heavy listeners, large state, more than eleven minutes, midnight, a restart or the loss of a zone.
+
+## Faults under load
+
+`bench/run faults --bulk` on five clusters of six one-core, 4 GiB AMD EPYC virtual machines with 8 GiB disks, each sent 330,000 events a second for 22 minutes: about 60% of
+what the fastest had held. They had two ledger shards a node, a test clock, no noise, 8,700 points, 31 a key and a lateness of 10 minutes; 84 to 86% of events were counted. Listeners took about 0.6 GB a node at the first
+fault and 1.4 to 2 GB at the last three. Each fault struck every cluster once, within 2 s of a minute's end, so the worst is of five samples.
+
+**No count was wrong and no value changed, over 1.8 billion counted events. But every target for acknowledgements was missed, and after two faults by minutes.**
+
+| Fault | Acknowledgements waited, s | Target | Worst release lag, s | Target |
+|---|---|---|---|---|
+| One machine paused | 1.7 to **3.1** | 2.5 | **3.6** | 3 |
+| One cut off | 2.2 to 4.6, and once **19** | 2.5 | **15** | 3 |
+| One disk at 30 operations a second; at 4 MiB/s | 1.9 to **4.0**; 2.3 to **3.9** | 2.5 | 1.6; 1.3 | 3 |
+| One killed, 15 s into a spike from 110,000 | 2.2 to **3.7** | 3 | 1.4 | 5 |
+| One loses power, 3 minutes after a peer's restart | p99 of 2.4 to 3.3, and once **39** | 2.5 | **36** | 3 |
+| A second loses power, 30 s after that one's restart | **104 and more** | 10 | **88 and more** | 10 |
+| One dead, then another killed and restarted | Some shards went on within 65 s, unasked. All did within 2 minutes in **two clusters of five**. | 30 | | 30 |
+| Power loss on all | **350 and more** | 30 | **300 to 540** | 30 |
+
+The last three came before the backlog of the one before had cleared, so their figures overlap; waits reached 490 s. No machine was destroyed. A killed node took 10 to 13 s to start,
+30 s or more to vote (target 10 s), and over 2 minutes to be `up` (target 30 s), most of it replaying.
+
+**Only one cluster passed the checker.** In four, recovery outlasted its patience of 2 minutes and the final downloads failed, and in two of those 18.5 million events had no verdict when it gave up. After the
+power loss, **the kernel killed three nodes for lack of memory** while they loaded. [The journal](faults-under-load.md) has the causes.
+
+## Faults on separate machines
+
+`bench/run faults --bulk` at commit 00fabdf, with `--rate 200 --bulk-scale 0.006 --patience 2m`, on six clusters of six one-core, 4 GiB AMD EPYC virtual
+machines, for 24 minutes. All had TLS, a test clock and a lateness of 4 minutes. A shard's snapshot grew to between 110 and 470 MB, and a node decides two shards.
+
+**110 faults broke no promise, over 1.15 billion counted events. But a restart beside a dead node, or power loss on all, cost up to minutes.**
+The checker held 201,000 values against the verdicts, and no cluster needed an operator.
+
+| Cluster | A | B | C | D | E | F |
+|---|---|---|---|---|---|---|
+| Cells of three | | Yes | | Yes | | Yes |
+| Noise | | | Real | Real | | |
+| Points (self-set ones are paced) | 8,700 | 8,700 | 5,400, self-set | 5,400, self-set | 5,400, self-set | 8,700 |
+| Also | Midnight | Midnight | | | A rollup | Both |
+| Events a second | 300,000 | 300,000 | 300,000 | 300,000 | 200,000 | 200,000 |
+| Share that the caps refused | 39% | 39% | 67% | 67% | 56% | 32% |
+
+Each cell below has the longest wait for an acknowledgement, in seconds, until the next fault. The faults came in this order, 30 s or more apart.
+
+| Fault | A | B | C | D | E | F | Worst release lag |
+|---|---|---|---|---|---|---|---|
+| Paused for 11 s | 0.5 | 2.5 | 1.3 | 2.2 | 1.6 | 2.2 | No minute ended |
+| Cut off for 11 s | 1.3 | 2.3 | 1.3 | 2.3 | 0.5 | 2.1 | 0.9 |
+| Killed and restarted | 1.9 | **7.3** | 2.8 | 2.4 | 1.2 | 2.2 | 1.7 |
+| A disk at 30 operations a second | 1.5 | 1.7 | 2.2 | 2.1 | 1.4 | 1.6 | 0.5 |
+| All that a node sends is lost, for 11 s | **3.5** | 2.6 | 2.0 | 2.5 | 1.9 | 2.6 | No minute ended |
+| Power loss on one | 2.0 | 2.2 | 2.7 | 2.1 | 1.7 | 2.3 | 0.6 |
+| A disk at 4 MiB/s | 2.1 | 2.1 | 1.5 | 2.3 | 1.7 | 2.1 | 0.5 |
+| A node hears producers but no peer, for 22 s | 2.2 | **5.6** | 1.3 | **6.5** | 1.9 | **5.5** | No minute ended |
+| Paused for 25 s | 2.1 | 2.2 | 1.9 | **3.5** | 1.7 | 2.0 | 0.9 |
+| An emptied disk | **3.0** | 1.7 | 1.9 | 0.5 | 0.5 | 1.2 | 0.7 |
+| A disk from 4 minutes before | 1.4 | 2.1 | 1.3 | 1.4 | 1.5 | 2.7 | 1.0 |
+| Three nodes cut off from three, for 11 s | 1.5 | **3.3** | 0.9 | 1.2 | 1.5 | 2.4 | 1.4 |
+| One dead, for 95 s | 1.4 | 0.9 | 1.5 | 1.5 | 1.5 | 1.9 | No minute ended |
+| 30 s into that, a peer restarts with a disk from 9 minutes before | **114** | **75** | **61** | **62** | **114** | **100** | **124** |
+| One of the other three dead, for 85 s † | **30** | **30** | **3.2** | 1.1 | **30** | **22** | **18** |
+| 30 s into that, a peer restarts with an emptied disk † | **78** | **145** | **71** | **53** | **125** | **102** | **253** |
+| Power loss on all † | **122** | **305** | **82** | **50** | **109** | **139** | **144** |
+| A machine destroyed | 1.5 | | 2.2 | 2.2 | 1.5 | | 0.4 |
+| 40 s later, a peer killed and restarted | **29** | | **26** | **22** | **34** | | 1.5 |
+
+Bold is over 3 s, or 5 s for a release. † Most clusters had not recovered from the fault before, so these figures overlap. B and F were still moving shards, and so lost no machine.
+
+- The faults were not aimed at a minute's end, so these lags are not the worst case. [Those above](#faults-under-load) were.
+- The longest wait of all was **342 s**, in B, where one shard took no events for almost five minutes. That outlasted the lateness, so 3.9 million events were refused as `late`.
+- A restarted node took 78 to 170 s to be `up`. Nodes held 75 requests for over 10 s without `retry`, and 369 of 127,000 reads failed on every node tried.
+- With noise, the bulk load's counts were checked only to 0.35%. [The journal](real-machines.md#checking-the-new-replication-and-shuffle) says what else was left out.
+
+## One-core servers
+
+`bench/run fleet` on one-core, 4 GiB AMD EPYC virtual machines, with as many producers as servers, on six-core machines. The caps were 285 points and 16 a key, and
+the lateness an hour. No event was refused, and the counts were right. Each column is one run, and the columns of a table had the same machines.
+
+| 48 servers, four minutes of 4.5 million a second | 1.0.0 | 2.0.0 (2e9ddcd1) | The same with `cell_size = 8` | Aim |
+|---|---|---|---|---|
+| Release lag in each minute, s | 1.8, 3.0, 1.6, 1.1 | 0.94, 0.96, 0.81, 0.60 | 0.90, **1.5**, **1.1**, 0.60 | 1 |
+| Ack p99, s | 2.2, 1.8, 4.7, 4.1 | **1.9, 2.0, 1.2, 1.6** | **17, 8.9, 3.3, 2.2** | 1 |
+| Look-up p99, ms | 161 to 226 | **82 to 133** | **89 to 166** | 25 |
+
+Under that load the median machine was 72% busy and the slowest 100%, as seen from inside. Shares do not follow a machine's speed, so the slowest sets the tail. No server was killed, and
+the run with 200 ingest machines was not made.
+
+| 12 servers, a minute at each rate: ack p99, and lag | 1.0.0 | 2.0.0 (6282d45e) |
+|---|---|---|
+| 1.2 million a second | 1.1 s, 1.2 s | 0.49 s, 0.57 s |
+| 1.8 million | 22 s, 2.4 s | 6.3 s, 1.4 s |
+| 2.1 million | 22 s, 3.0 s | 7.5 s, 1.6 s |
+| 2.64 million | 49 s, 1.3 s | 35 s, 1.5 s |
+| The most acknowledged in a minute, a second for each server (aim: 220,000) | 155,000 | **160,000** |
+
+A longer ramp (06fde91d) held 1.5 million with a p99 of 0.62 s, and 1.8 million with 1.06 s. On a saturated machine the network's tunnels took about a quarter of the core, and the host about a fifth.
