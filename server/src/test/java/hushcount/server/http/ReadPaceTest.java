@@ -40,7 +40,9 @@ class ReadPaceTest {
         for (int read = 0; read < 100; read++) {
             read(pace, 0, Duration.ofMillis(20));
         }
-        assertThat(pace.reserve(0)).as("the wait after two seconds of large reads").isGreaterThan(Duration.ofSeconds(3));
+        assertThat(pace.reserve(0))
+                .as("the wait after two seconds of large reads")
+                .isGreaterThan(Duration.ofSeconds(3));
     }
 
     private static Duration read(ReadPace pace, long now, Duration threadTime) {

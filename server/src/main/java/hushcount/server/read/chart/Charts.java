@@ -64,7 +64,8 @@ public final class Charts {
         }
     }
 
-    private record Demand(AtomicInteger questions, AtomicInteger beyondHead, AtomicInteger merges, AtomicInteger passedMerge) {
+    private record Demand(
+            AtomicInteger questions, AtomicInteger beyondHead, AtomicInteger merges, AtomicInteger passedMerge) {
         Demand() {
             this(new AtomicInteger(), new AtomicInteger(), new AtomicInteger(), new AtomicInteger());
         }
@@ -124,14 +125,14 @@ public final class Charts {
             this.filter = filter;
             stopId = stop.id();
             subject = Subject.of(stop, filter.keyIndex());
-            demand = demands.getOrPut(
-                    subject, new Demand(), ENTRY_BYTES);
+            demand = demands.getOrPut(subject, new Demand(), ENTRY_BYTES);
             demand.questions.incrementAndGet();
         }
 
         Optional<Stream<Reading>> largest(int n) {
             if (wantsWhole() && !isWholeReady() && demand.passedMerge.incrementAndGet() <= RANKINGS_THAT_PASS_A_MERGE) {
-                var unused = merging(true).thenApply(chart -> chart.filter(_ -> needsIndex()).map(this::indexing));
+                var _ = merging(true)
+                        .thenApply(chart -> chart.filter(_ -> needsIndex()).map(this::indexing));
                 return Optional.empty();
             }
             return whole().or(this::head).flatMap(chart -> {
@@ -209,7 +210,9 @@ public final class Charts {
         }
 
         private IntStream candidates(Chart chart) {
-            return needsIndex() ? Waiting.awaitCounters(indexing(chart)).candidates(filter) : IntStream.range(0, chart.size());
+            return needsIndex()
+                    ? Waiting.awaitCounters(indexing(chart)).candidates(filter)
+                    : IntStream.range(0, chart.size());
         }
 
         private boolean needsIndex() {
