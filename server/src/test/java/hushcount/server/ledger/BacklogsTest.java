@@ -2,7 +2,9 @@ package hushcount.server.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.fixtures.KnownBug;
 import hushcount.server.store.MemoryShares;
+import java.time.Duration;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -10,6 +12,24 @@ import org.junit.jupiter.api.Test;
 
 class BacklogsTest {
     private static final CopyBacklog WITHIN_ITS_LIMIT = new CopyBacklog(0, 0, 90 << 20, 250 << 20);
+
+    private static double pressureOfCountersBehindFor(int seconds) {
+        Backlogs backlogs = nodeWithCopies(0);
+        backlogs.watchCounters(() -> Duration.ofSeconds(seconds));
+        return backlogs.pressures().wholeNode();
+    }
+
+    @Test
+    void countersThatStayBehindSlowEventsMoreAndMore() {
+        assertThat(pressureOfCountersBehindFor(0)).isZero();
+        assertThat(pressureOfCountersBehindFor(15)).isStrictlyBetween(1.0, pressureOfCountersBehindFor(30));
+    }
+
+    @Test
+    @KnownBug(ids = "G15", shownBy = "the pressure of a burst")
+    void aBurstIsSlowedBeforeItDelaysAReleaseBySeconds() {
+        assertThat(pressureOfCountersBehindFor(8)).as("the pressure of a burst").isGreaterThan(1);
+    }
 
     @Test
     void copiesThatAreEachWithinTheirLimitCanPutTheNodeOverItsOwn() {
