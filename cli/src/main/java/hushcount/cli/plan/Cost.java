@@ -9,7 +9,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 
 /**
- * What a cluster needs for an audience under one setting, over all copies. docs/guides/operations.md gives the rules' sources.
+ * What a cluster needs for an audience under one setting, over all copies. docs/reference/nodes.md gives the rules' sources.
  *
  * @param memoryBytes of listeners and keys
  * @param nodes with room for all of that, and to lead all shards without one of three zones

@@ -15,8 +15,7 @@ import org.apache.kafka.common.utils.Utils;
 final class TopicMetrics {
     private TopicMetrics() {}
 
-    static HTTPServer serve(String address, Totals totals, TopicSource source, Connection cluster) {
-        PrometheusRegistry registry = new PrometheusRegistry();
+    static void register(PrometheusRegistry registry, Totals totals, TopicSource source) {
         CounterWithCallback.builder()
                 .name("hushcount_send_records")
                 .help("Records that were read, by what became of them")
@@ -44,6 +43,11 @@ final class TopicMetrics {
                 .help("When it last asked Kafka for records, which it stops doing while the cluster takes none")
                 .callback(sample -> sample.call(source.lastPollMillis() / 1e3))
                 .register(registry);
+    }
+
+    static HTTPServer serve(String address, Totals totals, TopicSource source, Connection cluster) {
+        PrometheusRegistry registry = new PrometheusRegistry();
+        register(registry, totals, source);
         String host = Utils.getHost(address);
         Integer port = Utils.getPort(address);
         if (host == null || host.isEmpty() || port == null) {

@@ -8,6 +8,7 @@ import hushcount.server.identity.NodeDirectory;
 import hushcount.server.node.Node;
 import hushcount.server.store.SystemCalls;
 import hushcount.server.view.Worker;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.nio.channels.UnresolvedAddressException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -71,7 +72,7 @@ public final class NodeCommand implements Callable<Integer> {
                 joined.prepare();
             }
             PrivateFiles.makePrivate(directory.data());
-            Node node = Node.start(directory, bind);
+            Node node = Node.start(directory, bind, new PrometheusRegistry());
             Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node, log), "shutdown"));
             try (Worker _ = joined == null ? null : joined.watch(node)) {
                 throw new Failure(node.awaitFailure());

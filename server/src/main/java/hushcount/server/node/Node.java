@@ -52,7 +52,7 @@ public final class Node implements AutoCloseable {
     private Node() {}
 
     /** Listens on {@code bind} if that is given, and else on the host that others reach it at. */
-    public static Node start(NodeDirectory directory, @Nullable String bind) throws IOException {
+    public static Node start(NodeDirectory directory, @Nullable String bind, PrometheusRegistry metrics) throws IOException {
         DataFolder.requireReadable(directory.data());
         FileIdentity.requireKeptIn(directory.root());
         if (Files.exists(directory.data())) {
@@ -60,7 +60,7 @@ public final class Node implements AutoCloseable {
         }
         Node node = new Node();
         try {
-            node.wire(directory, Json.read(Files.readAllBytes(directory.config()), NodeConfig.class), bind);
+            node.wire(directory, Json.read(Files.readAllBytes(directory.config()), NodeConfig.class), bind, metrics);
         } catch (IOException | RuntimeException e) {
             node.close();
             throw e;
@@ -68,12 +68,11 @@ public final class Node implements AutoCloseable {
         return node;
     }
 
-    private void wire(NodeDirectory directory, NodeConfig config, @Nullable String bind) throws IOException {
+    private void wire(NodeDirectory directory, NodeConfig config, @Nullable String bind, PrometheusRegistry metrics) throws IOException {
         NodeAddress self = config.self();
         String host = bind == null ? self.host() : bind;
         TlsFiles certificates = new TlsFiles(directory.tls());
         SSLContext tls = certificates.context();
-        PrometheusRegistry metrics = new PrometheusRegistry();
         PeerNetwork peers = running.keep(new PeerNetwork(self.id(), new InetSocketAddress(host, self.peerPort()), tls));
         peers.registerWithCaller(
                 PeerMethod.RENEW_CERTIFICATE,

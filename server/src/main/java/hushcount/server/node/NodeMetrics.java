@@ -39,7 +39,7 @@ record NodeMetrics(PrometheusRegistry registry, ClusterView views) {
         gauge("memory_share_bytes", "The memory that the node counts on", Environment.SYSTEM::memoryBytes);
         gauge(
                 "memory_spare_bytes",
-                "How much more the node's tables may take",
+                "Memory that is left before the node counts as full",
                 () -> services.ledger.memory().spareBytes());
         gauge(
                 "memory_nearly_full",
@@ -65,7 +65,7 @@ record NodeMetrics(PrometheusRegistry registry, ClusterView views) {
                 view -> view.progress().halted() ? 1 : 0);
         ofView(
                 "ledger_audit_failed",
-                "1 if that is because a ledger's copy has found a fault in its leader's work",
+                "1 if the cluster has halted because a ledger's copy has found a fault in its leader's work",
                 view -> view.progress().holds(Progress.Hold.FAILED_AUDIT) ? 1 : 0);
         gauge("disk_free_bytes", "Free space for the data directory", disk::freeBytes);
         gauge("disk_nearly_full", "1 if the node refuses events for lack of space", () -> disk.hasRoom() ? 0 : 1);

@@ -21,7 +21,7 @@ import tools.jackson.dataformat.toml.TomlMapper;
 
 /** Settings as operators write them. Every fault is an {@link IllegalArgumentException} that names the setting. */
 public final class SettingsToml {
-    private static final List<String> NAMES = List.of(
+    public static final List<String> NAMES = List.of(
             "key",
             "privacy.epsilon",
             "privacy.delta",

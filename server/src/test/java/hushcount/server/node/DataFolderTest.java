@@ -9,6 +9,7 @@ import hushcount.server.identity.NodeDirectory;
 import hushcount.server.store.AtomicFile;
 import hushcount.server.store.Directories;
 import hushcount.server.store.FileFormat;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -95,7 +96,7 @@ class DataFolderTest {
 
     private void assertStartIsRefused(Path onlyFile, String finding) throws IOException {
         byte[] before = Files.readAllBytes(onlyFile);
-        assertThatThrownBy(() -> Node.start(new NodeDirectory(root), null)).hasMessageContaining(finding);
+        assertThatThrownBy(() -> Node.start(new NodeDirectory(root), null, new PrometheusRegistry())).hasMessageContaining(finding);
         assertThat(Directories.filesUnder(root)).containsExactly(onlyFile);
         assertThat(onlyFile).hasBinaryContent(before);
     }
