@@ -34,7 +34,9 @@ final class CommandsPage {
                 .filter(command -> !command.usageMessage().hidden())
                 .toList();
         return table(List.of("Command", "Purpose"), commands.stream().map(CommandsPage::indexRow))
-                + commands.stream().map(command -> "\n" + section(command, level)).collect(joining());
+                + commands.stream()
+                        .map(command -> "\n" + section(command, level))
+                        .collect(joining());
     }
 
     private static List<String> indexRow(CommandSpec command) {
@@ -77,7 +79,8 @@ final class CommandsPage {
         return arguments.stream()
                 .filter(argument -> argument.isPositional() || (argument.required() && argument.group() == null))
                 .map(argument -> argument.required() ? " " + form(argument) : " [" + form(argument) + "]")
-                .collect(joining("", command.qualifiedName(), command.subcommands().isEmpty() ? " [OPTIONS]" : " COMMAND"));
+                .collect(joining(
+                        "", command.qualifiedName(), command.subcommands().isEmpty() ? " [OPTIONS]" : " COMMAND"));
     }
 
     private static String arguments(List<ArgSpec> arguments) {

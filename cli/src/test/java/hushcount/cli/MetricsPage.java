@@ -86,7 +86,8 @@ final class MetricsPage {
                 .replaceAll("\\{\\{ \\$(?:labels\\.)?(\\w+) }}", "*$1*");
         return List.of(
                 code(rule.required("alert").asString()),
-                rule.at("/labels/severity").asString() + (rule.has("for") ? ", after " + rule.required("for").asString() : ""),
+                rule.at("/labels/severity").asString()
+                        + (rule.has("for") ? ", after " + rule.required("for").asString() : ""),
                 prose(summary),
                 prose(rule.at("/annotations/remedy").asString()));
     }

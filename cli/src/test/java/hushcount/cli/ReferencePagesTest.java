@@ -75,7 +75,9 @@ class ReferencePagesTest {
         JsonNode values = new TomlMapper().readTree(SettingsToml.format(defaults));
         // The format leaves these out while they have their defaults.
         values.withObjectProperty("caps")
-                .put("prices", requireNonNull(defaults.privacy().caps().selfSetting()).allowsPrices());
+                .put(
+                        "prices",
+                        requireNonNull(defaults.privacy().caps().selfSetting()).allowsPrices());
         values.withObjectProperty("watch")
                 .put("share", defaults.watch().share())
                 .put("points", defaults.watch().points());

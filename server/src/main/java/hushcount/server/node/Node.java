@@ -52,7 +52,8 @@ public final class Node implements AutoCloseable {
     private Node() {}
 
     /** Listens on {@code bind} if that is given, and else on the host that others reach it at. */
-    public static Node start(NodeDirectory directory, @Nullable String bind, PrometheusRegistry metrics) throws IOException {
+    public static Node start(NodeDirectory directory, @Nullable String bind, PrometheusRegistry metrics)
+            throws IOException {
         DataFolder.requireReadable(directory.data());
         FileIdentity.requireKeptIn(directory.root());
         if (Files.exists(directory.data())) {
@@ -68,7 +69,8 @@ public final class Node implements AutoCloseable {
         return node;
     }
 
-    private void wire(NodeDirectory directory, NodeConfig config, @Nullable String bind, PrometheusRegistry metrics) throws IOException {
+    private void wire(NodeDirectory directory, NodeConfig config, @Nullable String bind, PrometheusRegistry metrics)
+            throws IOException {
         NodeAddress self = config.self();
         String host = bind == null ? self.host() : bind;
         TlsFiles certificates = new TlsFiles(directory.tls());

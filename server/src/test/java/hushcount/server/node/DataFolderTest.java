@@ -96,7 +96,8 @@ class DataFolderTest {
 
     private void assertStartIsRefused(Path onlyFile, String finding) throws IOException {
         byte[] before = Files.readAllBytes(onlyFile);
-        assertThatThrownBy(() -> Node.start(new NodeDirectory(root), null, new PrometheusRegistry())).hasMessageContaining(finding);
+        assertThatThrownBy(() -> Node.start(new NodeDirectory(root), null, new PrometheusRegistry()))
+                .hasMessageContaining(finding);
         assertThat(Directories.filesUnder(root)).containsExactly(onlyFile);
         assertThat(onlyFile).hasBinaryContent(before);
     }
