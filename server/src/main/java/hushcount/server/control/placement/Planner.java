@@ -40,7 +40,7 @@ public final class Planner {
     private static final double LEAST_BYTES_TO_CUT_BY_SIZE = 16 << 20;
 
     /** A shard of this many times the size limit splits without waiting for its turn. */
-    private static final double OVERSIZE = 2;
+    private static final double OVERSIZE = 1.5;
     /** A checkpoint can take a shard that has passed the limit back to this part of it. */
     private static final double NEARLY_TOO_LARGE = 0.85;
 
