@@ -219,7 +219,7 @@ final class ControllerLeader {
                                 .waitsBecause()
                                 .filter(_ -> !state().progress().halted())
                                 .map(diagnosis::withheldForStore)
-                                .orElseGet(diagnosis::withheld)
+                                .orElseGet(() -> diagnosis.withheld(salts.replacedSeed()))
                         : clockWatch.withheld(state(), steadyMillis()),
                 diagnosis.nodes(),
                 diagnosis.movingShards(),

@@ -86,7 +86,7 @@ final class Leads implements AutoCloseable {
             Proposer.Orders orders = ordersFor(copy);
             if (orders != null) {
                 boolean calm = !clock.flows() || PlacementReconciler.isCalm(orders.timeMillis());
-                copy.reconciler.tend(copy.shard, calm);
+                copy.reconciler.tend(copy.shard, lease.age(), calm);
                 if (calm && view.topology().roster().maintenance().containsKey(self)) {
                     copy.reconciler.standDown(copy.shard);
                 }

@@ -1,5 +1,7 @@
 package hushcount.server.ledger;
 
+import java.time.Duration;
+
 import hushcount.env.Clock;
 import hushcount.server.view.ClusterView;
 
@@ -19,6 +21,11 @@ final class Lease {
     /** @param confirmedAtNanos when the view that this node's copies have followed was the newest */
     void renew(long confirmedAtNanos) {
         endNanos = confirmedAtNanos + ClusterView.LEASE.toNanos();
+    }
+
+    /** How long ago the view that this node's copies have followed was the newest. */
+    Duration age() {
+        return ClusterView.LEASE.plusNanos(clock.nanoTime() - endNanos);
     }
 
     boolean holds() {

@@ -19,6 +19,14 @@ public final class Agreement {
     /** A copy's account of a minute. */
     public record Claim(long digest, long history, long sum) {}
 
+    /** How the counter shards' claims for a minute compare with each other and with the ledgers. */
+    public enum Comparison {
+        MIXED_HISTORIES,
+        LEDGERS_UNREPORTED,
+        ROWS_DIFFER,
+        SOUND
+    }
+
     private Agreement() {}
 
     /**
@@ -32,12 +40,7 @@ public final class Agreement {
         Optional<Publication> furthest = Optional.empty();
         for (int minute = first; minute <= last; minute++) {
             List<Claim> claims = ofAllShards(state, nodeReports, minute);
-            if (claims.isEmpty()
-                    || mixHistories(claims)
-                    || !new LedgerSums(state.topology(), nodeReports)
-                            .of(minute)
-                            .equals(OptionalLong.of(
-                                    sumOfRows(claims, state.progress().salting().seedOf(minute))))) {
+            if (claims.isEmpty() || compare(state, nodeReports, claims, minute) != Comparison.SOUND) {
                 break;
             }
             furthest = Optional.of(
@@ -78,8 +81,26 @@ public final class Agreement {
                 >= quorum(topology, shard);
     }
 
-    public static boolean mixHistories(List<Claim> claims) {
-        return claims.stream().map(Claim::history).distinct().count() > 1;
+    /** Judges the claims of {@link #ofAllShards}. */
+    public static Comparison compare(ControllerState state, NodeReports nodeReports, List<Claim> claims, int minute) {
+        if (claims.stream().map(Claim::history).distinct().count() > 1) {
+            return Comparison.MIXED_HISTORIES;
+        }
+        OptionalLong made = new LedgerSums(state.topology(), nodeReports).of(minute);
+        if (made.isEmpty()) {
+            return Comparison.LEDGERS_UNREPORTED;
+        }
+        long counted = sumOfRows(claims, state.progress().salting().seedOf(minute));
+        return made.getAsLong() == counted ? Comparison.SOUND : Comparison.ROWS_DIFFER;
+    }
+
+    /** Whether the rows only seem to differ, since some shards have yet to close the minute again under its present seed. */
+    public static boolean differOnlyBySeed(
+            ControllerState state, NodeReports nodeReports, List<Claim> claims, int minute, long replacedSeed) {
+        long seed = state.progress().salting().seedOf(minute);
+        long excess = sumOfRows(claims, seed)
+                - new LedgerSums(state.topology(), nodeReports).of(minute).orElseThrow();
+        return IntStream.rangeClosed(1, claims.size()).anyMatch(behind -> excess == behind * (replacedSeed - seed));
     }
 
     /** Each shard's sum includes the seed that it used, so it is far off if that has been replaced. */

@@ -1,5 +1,7 @@
 package hushcount.server.control.salt;
 
+import java.util.OptionalLong;
+
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
 import hushcount.server.control.salt.KeeperRound.Outcome;
@@ -36,6 +38,7 @@ public final class SaltGuard {
     private final Predicate<ControllerState> mayDraw;
     private @Nullable CompletableFuture<Outcome> rollCall;
     private long rollCallAtNanos;
+    private OptionalLong replacedSeed = OptionalLong.empty();
 
     /** @param mayDraw asked before each new seed. While it refuses, no release is admitted. */
     public SaltGuard(Environment env, Peers peers, Predicate<ControllerState> mayDraw) {
@@ -78,6 +81,11 @@ public final class SaltGuard {
         return Optional.of(state.with(state.progress().with(new Salting(salting.draws(), next))));
     }
 
+    /** The seed that this leader last drew another in place of. Counters may still report minutes that they closed under it. */
+    public OptionalLong replacedSeed() {
+        return replacedSeed;
+    }
+
     /** Does not wait, so that a silent node delays no release. */
     private Optional<List<Long>> callRoll(ControllerState state) {
         if (rollCall == null && env.nanoTime() - rollCallAtNanos >= 0) {
@@ -111,6 +119,7 @@ public final class SaltGuard {
         Progress progress = state.progress();
         int minute = progress.firstUnagreedMinute();
         LOG.info("The noise gets a new salt from {} on", Minutes.format(minute));
+        replacedSeed = OptionalLong.of(progress.salting().seedOf(minute));
         Salting salting = progress.salting()
                 .after(
                         Salting.Draw.from(minute, env.secureRandom()),

@@ -1,5 +1,7 @@
 package hushcount.server.control.status;
 
+import java.util.OptionalLong;
+
 import hushcount.formats.Minutes;
 import hushcount.server.admin.FailedAudit;
 import hushcount.server.admin.NodeReport;
@@ -48,6 +50,11 @@ public record Diagnosis(ControllerState state, NodeReports nodeReports) {
 
     /** Why the next minute, which is overdue, is not published. */
     public Withheld withheld() {
+        return withheld(OptionalLong.empty());
+    }
+
+    /** The same, for a leader that remembers the seed which it last replaced. */
+    public Withheld withheld(OptionalLong replacedSeed) {
         Progress progress = state.progress();
         int minute = progress.nextMinute();
         boolean unclaimed = progress.holds(Progress.Hold.UNCLAIMED);
@@ -142,23 +149,39 @@ public record Diagnosis(ControllerState state, NodeReports nodeReports) {
                     "Bring their nodes back or wait for the repair, and see the problems listed. If every copy of a shard is gone for good, or was counted under another secret, run "
                             + ABANDON + ".");
         }
-        if (Agreement.mixHistories(Agreement.ofAllShards(state, nodeReports, minute))) {
+        return withheldAlthoughCounted(minute, replacedSeed);
+    }
+
+    private Withheld withheldAlthoughCounted(int minute, OptionalLong replacedSeed) {
+        List<Agreement.Claim> claims = Agreement.ofAllShards(state, nodeReports, minute);
+        Agreement.Comparison comparison = Agreement.compare(state, nodeReports, claims, minute);
+        if (comparison == Agreement.Comparison.ROWS_DIFFER
+                && replacedSeed.isPresent()
+                && Agreement.differOnlyBySeed(state, nodeReports, claims, minute, replacedSeed.getAsLong())) {
             return withheld(
+                    "The minute's noise has a new salt, and the counters are closing the minute again with it.",
+                    List.of(),
+                    "They do that by themselves. If this lasts, see the problems listed.");
+        }
+        return switch (comparison) {
+            case MIXED_HISTORIES -> withheld(
                     "The counter shards followed different histories of a ledger shard.",
                     List.of(),
                     "They rebuild the minute by themselves. If this lasts, run " + ABANDON + ".");
-        }
-        if (new LedgerSums(state.topology(), nodeReports).of(minute).isEmpty()) {
-            return withheld(
+            case LEDGERS_UNREPORTED -> withheld(
                     "Some ledger shards have not reported what the minute's rows add up to.",
                     List.of(),
                     "Bring their nodes back, and see the problems listed.");
-        }
-        return withheld(
-                "The rows that the counters counted do not add up to those that the ledgers made, although the copies agree.",
-                List.of(),
-                "Restart the nodes one at a time, which rebuilds the minute from the ledgers. If this lasts, run "
-                        + ABANDON + ".");
+            case ROWS_DIFFER -> withheld(
+                    "The rows that the counters counted do not add up to those that the ledgers made, although the copies agree.",
+                    List.of(),
+                    "Restart the nodes one at a time, which rebuilds the minute from the ledgers. If this lasts, run "
+                            + ABANDON + ".");
+            case SOUND -> withheld(
+                    "The minute is counted, and waits until most of the controller's nodes have confirmed the salt of its noise.",
+                    List.of(),
+                    "They do that by themselves. If this lasts, see the problems listed, and check the links between those nodes.");
+        };
     }
 
     public Withheld withheldForStore(String failure) {

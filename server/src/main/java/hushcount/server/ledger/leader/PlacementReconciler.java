@@ -29,12 +29,17 @@ public final class PlacementReconciler {
 
     private static final long ASKING_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
+    /** @param cameBack it has lost the lead since it was to leave, and has it again */
+    private record Leaving(long term, long sinceNanos, boolean cameBack) {}
+
     private final Clock clock;
     private final Replica replica;
     private final LeaderFitness fitness;
     private long gapNanos = SHORTEST_GAP_NANOS;
     private long lastTryNanos;
-    private @Nullable Long leavingSinceNanos;
+    private long term = -1;
+    private long leadsSinceNanos;
+    private @Nullable Leaving leaving;
     private long askedNanos;
 
     public PlacementReconciler(Clock clock, Replica replica, LeaderFitness fitness) {
@@ -52,13 +57,17 @@ public final class PlacementReconciler {
         return intoMinute >= FIRST_CALM_MILLIS && intoMinute <= LAST_CALM_MILLIS;
     }
 
-    public void tend(LedgerShard shard, boolean calm) {
+    /** @param viewAge how long ago the controller confirmed the shard's placement */
+    public void tend(LedgerShard shard, Duration viewAge, boolean calm) {
+        if (mayHaveMissedAMove(shard, viewAge)) {
+            return;
+        }
         List<String> target = shard.placement().target();
         // Only a leader that leaves has to hand over.
         if (target.contains(fitness.self())) {
-            leavingSinceNanos = null;
+            leaving = null;
             replica.changeMembers(target);
-        } else if (calm && awaitsWarmHeir(shard)) {
+        } else if (calm && awaitsHeir(shard)) {
             standDown(shard);
         } else if (calm) {
             replica.changeMembers(target);
@@ -130,12 +139,30 @@ public final class PlacementReconciler {
         }
     }
 
-    /** Changing the members would hand the lead to any of them at once, warm or not. */
-    private boolean awaitsWarmHeir(LedgerShard shard) {
-        if (leavingSinceNanos == null) {
-            leavingSinceNanos = clock.nanoTime();
+    /**
+     * A voter that the placement does not name may have been added by an earlier leader with a newer view. Only a view that was
+     * confirmed during this term shows that the voter has to go.
+     */
+    private boolean mayHaveMissedAMove(LedgerShard shard, Duration viewAge) {
+        ReplicaStatus status = replica.status();
+        if (status.term() != term) {
+            term = status.term();
+            leadsSinceNanos = clock.nanoTime();
         }
-        return fitness.needsWarming(shard.id()) && clock.nanoTime() - leavingSinceNanos < LONGEST_GAP_NANOS;
+        return viewAge.toNanos() > clock.nanoTime() - leadsSinceNanos
+                && !status.members().stream().allMatch(shard.placement()::heldBy);
+    }
+
+    /**
+     * Changing the members would hand the lead to the first of them at once, without asking. That will not do for a large shard, whose
+     * heir must be warm, or once the lead has come back, as it does from a node that takes no events.
+     */
+    private boolean awaitsHeir(LedgerShard shard) {
+        if (leaving == null || leaving.term != term) {
+            leaving = new Leaving(term, clock.nanoTime(), leaving != null);
+        }
+        return (leaving.cameBack || fitness.needsWarming(shard.id()))
+                && clock.nanoTime() - leaving.sinceNanos < LONGEST_GAP_NANOS;
     }
 
     private void offerLead(String node, CompletableFuture<Boolean> willing, Runnable whenTried) {

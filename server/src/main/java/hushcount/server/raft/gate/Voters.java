@@ -50,7 +50,7 @@ public final class Voters {
         void askToShrink(String leader);
     }
 
-    private record Silence(long sinceNanos, long confirmedNanos) {}
+    private record Silence(long term, long sinceNanos, long confirmedNanos) {}
 
     private final Environment env;
     private final String self;
@@ -89,7 +89,7 @@ public final class Voters {
         var _ = survey(own.get(), target)
                 .thenApply(Voters::working)
                 .thenApply(working -> resignIfUnreachable(voters, working))
-                .thenCompose(working -> longSilent(noteSilence(voters.all(), working))
+                .thenCompose(working -> longSilent(noteSilence(own.get().term(), voters.all(), working))
                         .thenAcceptAsync(
                                 silent -> propose(
                                         voters,
@@ -219,19 +219,23 @@ public final class Voters {
                 .thenApply(_ -> found);
     }
 
-    /** Returns how long each voter that is not working has been so. That counts only while watched, so a pause here accuses nobody. */
-    private synchronized Map<String, Duration> noteSilence(List<String> voters, Set<String> working) {
+    /**
+     * Returns how long each voter that is not working has been so. That counts only while watched, so a pause here accuses nobody. Nor
+     * does it count from an earlier term, since the voter may have worked under another leader in between.
+     */
+    private synchronized Map<String, Duration> noteSilence(long term, List<String> voters, Set<String> working) {
         long now = env.nanoTime();
         silences.entrySet()
                 .removeIf(silence -> working.contains(silence.getKey())
+                        || silence.getValue().term() != term
                         || now - silence.getValue().confirmedNanos()
                                 > tuning.patience().toNanos());
         Map<String, Duration> silent = new TreeMap<>();
         for (String node : voters) {
             if (!working.contains(node)) {
-                long since = silences.getOrDefault(node, new Silence(surveyedNanos, now))
+                long since = silences.getOrDefault(node, new Silence(term, surveyedNanos, now))
                         .sinceNanos();
-                silences.put(node, new Silence(since, now));
+                silences.put(node, new Silence(term, since, now));
                 silent.put(node, Duration.ofNanos(now - since));
             }
         }

@@ -1,5 +1,7 @@
 package hushcount.server.control.release;
 
+import java.util.OptionalLong;
+
 import static hushcount.server.control.PaperCluster.FIRST_MINUTE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -105,6 +107,24 @@ class CalendarTest {
         cluster.report((_, shard) -> List.of(new Claim(shard, 0, 77)));
         assertThat(publish()).isTrue();
         assertThat(cluster.state.progress().salting()).isEqualTo(salting);
+    }
+
+    @Test
+    void aMinuteThatOnlyWaitsForItsSaltIsNotBlamedOnItsRows() {
+        cluster.report((_, shard) -> List.of(new Claim(shard, 0, 0)));
+        assertThat(withheld().reason()).contains("confirmed the salt");
+        assertThat(withheld().remedy()).doesNotContain("abandon");
+
+        var draw = new Salting.Draw(FIRST_MINUTE, 0x9e3779b97f4a7c15L);
+        cluster.state = cluster.state.with(cluster.state.progress().with(Salting.NONE.after(draw, Salting.NONE.custody(), 0)));
+        var diagnosis = new Diagnosis(cluster.state, cluster.nodeReports);
+        cluster.report((_, shard) -> List.of(new Claim(shard, 0, shard < 5 ? 0 : draw.seed())));
+        assertThat(publish()).isFalse();
+        assertThat(diagnosis.withheld(OptionalLong.of(0)).reason()).contains("a new salt");
+        assertThat(diagnosis.withheld(OptionalLong.of(0)).remedy()).doesNotContain("abandon");
+
+        cluster.report((_, shard) -> List.of(new Claim(shard, 0, shard < 5 ? 1 : draw.seed())));
+        assertThat(diagnosis.withheld(OptionalLong.of(0)).reason()).contains("do not add up");
     }
 
     @Test

@@ -47,6 +47,7 @@ class PlacementReconcilerTest {
     private final LeaderFitness b = node("b", 50);
     private final LeaderFitness c = node("c", 1);
     private volatile boolean missesAVoter;
+    private volatile long term = 1;
     private volatile Heirs.Warmth warmth = Heirs.Warmth.SMALL;
 
     @Test
@@ -135,9 +136,9 @@ class PlacementReconcilerTest {
     void aLeaderLeavesOnlyAwayFromTheMinutesEnd() {
         LedgerShard moving = SHARD.with(new Placement(NODES, List.of("b", "c", "d")));
         PlacementReconciler reconciler = new PlacementReconciler(Environment.SYSTEM, replica(0), a);
-        reconciler.tend(moving, at(58_000));
+        reconciler.tend(moving, Duration.ZERO, at(58_000));
         assertThat(commands).isEmpty();
-        reconciler.tend(moving, at(70_000));
+        reconciler.tend(moving, Duration.ZERO, at(70_000));
         assertThat(commands).containsExactly("changeMembers [b, c, d]");
     }
 
@@ -147,12 +148,44 @@ class PlacementReconcilerTest {
         LedgerShard moving = SHARD.with(new Placement(NODES, List.of("b", "c", "d")));
         PlacementReconciler reconciler = new PlacementReconciler(clock, replica(0), a);
 
-        reconciler.tend(moving, true);
+        reconciler.tend(moving, Duration.ZERO, true);
         assertThat(commands.take()).isEqualTo("transferLeadership c");
 
         clock.nanos = Duration.ofSeconds(21).toNanos();
-        reconciler.tend(moving, true);
+        reconciler.tend(moving, Duration.ZERO, true);
         assertThat(commands).containsExactly("changeMembers [b, c, d]");
+    }
+
+    @Test
+    void aLeavingLeaderWhoseLeadCameBackAsksWhoCanTakeIt() throws InterruptedException {
+        LedgerShard moving = SHARD.with(new Placement(NODES, List.of("b", "c", "d")));
+        var reconciler = new PlacementReconciler(clock, replica(0), a);
+        reconciler.tend(moving, Duration.ZERO, true);
+        assertThat(commands.take()).isEqualTo("changeMembers [b, c, d]");
+
+        term = 3;
+        clock.nanos = Duration.ofMinutes(1).toNanos();
+        reconciler.tend(moving, Duration.ZERO, true);
+        assertThat(commands.take()).isEqualTo("transferLeadership c");
+    }
+
+    @Test
+    void aLeaderDropsAVoterOnlyByAViewThatWasConfirmedInItsTerm() {
+        LedgerShard withoutC = SHARD.with(Placement.on(List.of("a", "b", "d")));
+        var reconciler = new PlacementReconciler(clock, replica(0), a);
+        reconciler.tend(withoutC, Duration.ofSeconds(2), true);
+        clock.nanos = Duration.ofSeconds(10).toNanos();
+        reconciler.tend(withoutC, Duration.ofSeconds(12), true);
+        assertThat(commands).isEmpty();
+
+        reconciler.tend(withoutC, Duration.ofSeconds(2), true);
+        assertThat(commands).containsExactly("changeMembers [a, b, d]");
+    }
+
+    @Test
+    void aLeaderWithoutAControllerStillWatchesItsVoters() {
+        new PlacementReconciler(clock, replica(0), a).tend(SHARD, Duration.ofHours(1), true);
+        assertThat(commands).containsExactly("changeMembers [a, b, c]");
     }
 
     @Test
@@ -206,7 +239,7 @@ class PlacementReconcilerTest {
 
     @Test
     void oneThatStaysChangesTheMembersAtAnyTime() {
-        new PlacementReconciler(Environment.SYSTEM, replica(0), b).tend(SHARD, at(58_000));
+        new PlacementReconciler(Environment.SYSTEM, replica(0), b).tend(SHARD, Duration.ZERO, at(58_000));
         assertThat(commands).containsExactly("changeMembers [a, b, c]");
     }
 
@@ -214,9 +247,9 @@ class PlacementReconcilerTest {
     void theLeadDoesNotGoBackWhileAVoterIsSilent() throws InterruptedException {
         var reconciler = new PlacementReconciler(Environment.SYSTEM, replica(0), b);
         missesAVoter = true;
-        reconciler.tend(SHARD, true);
+        reconciler.tend(SHARD, Duration.ZERO, true);
         missesAVoter = false;
-        reconciler.tend(SHARD.with(Placement.on(List.of("c", "b", "a"))), true);
+        reconciler.tend(SHARD.with(Placement.on(List.of("c", "b", "a"))), Duration.ZERO, true);
 
         assertThat(List.of(commands.take(), commands.take())).allMatch(command -> command.startsWith("changeMembers"));
         assertThat(commands.poll(30, TimeUnit.SECONDS)).isEqualTo("transferLeadership c");
@@ -244,7 +277,7 @@ class PlacementReconcilerTest {
                     if (arguments != null) {
                         commands.add(method.getName() + " " + arguments[0]);
                     }
-                    return new ReplicaStatus(ReplicaStatus.Role.FOLLOWER, 1, NODES, true, 100, 100L - unapplied, 0, "");
+                    return new ReplicaStatus(ReplicaStatus.Role.FOLLOWER, term, NODES, true, 100, 100L - unapplied, 0, "");
                 });
     }
 }
