@@ -1,9 +1,8 @@
 package hushcount.server.ledger;
 
-import java.time.Duration;
-
 import hushcount.env.Clock;
 import hushcount.server.view.ClusterView;
+import java.time.Duration;
 
 /**
  * This node's right to give verdicts. The copies of a shard that are cut off together can go on committing, while the

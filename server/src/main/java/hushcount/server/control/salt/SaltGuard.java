@@ -1,7 +1,5 @@
 package hushcount.server.control.salt;
 
-import java.util.OptionalLong;
-
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
 import hushcount.server.control.salt.KeeperRound.Outcome;
@@ -17,6 +15,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;

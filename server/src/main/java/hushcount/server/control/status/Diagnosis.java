@@ -1,7 +1,5 @@
 package hushcount.server.control.status;
 
-import java.util.OptionalLong;
-
 import hushcount.formats.Minutes;
 import hushcount.server.admin.FailedAudit;
 import hushcount.server.admin.NodeReport;
@@ -15,7 +13,6 @@ import hushcount.server.control.placement.Planner;
 import hushcount.server.control.placement.SharedFileCopies;
 import hushcount.server.control.release.Agreement;
 import hushcount.server.control.release.Calendar;
-import hushcount.server.control.release.LedgerSums;
 import hushcount.server.control.reports.NodeReports;
 import hushcount.server.control.reports.Silence;
 import hushcount.server.control.state.ControllerCopies;
@@ -31,6 +28,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
@@ -164,23 +162,27 @@ public record Diagnosis(ControllerState state, NodeReports nodeReports) {
                     "They do that by themselves. If this lasts, see the problems listed.");
         }
         return switch (comparison) {
-            case MIXED_HISTORIES -> withheld(
-                    "The counter shards followed different histories of a ledger shard.",
-                    List.of(),
-                    "They rebuild the minute by themselves. If this lasts, run " + ABANDON + ".");
-            case LEDGERS_UNREPORTED -> withheld(
-                    "Some ledger shards have not reported what the minute's rows add up to.",
-                    List.of(),
-                    "Bring their nodes back, and see the problems listed.");
-            case ROWS_DIFFER -> withheld(
-                    "The rows that the counters counted do not add up to those that the ledgers made, although the copies agree.",
-                    List.of(),
-                    "Restart the nodes one at a time, which rebuilds the minute from the ledgers. If this lasts, run "
-                            + ABANDON + ".");
-            case SOUND -> withheld(
-                    "The minute is counted, and waits until most of the controller's nodes have confirmed the salt of its noise.",
-                    List.of(),
-                    "They do that by themselves. If this lasts, see the problems listed, and check the links between those nodes.");
+            case MIXED_HISTORIES ->
+                withheld(
+                        "The counter shards followed different histories of a ledger shard.",
+                        List.of(),
+                        "They rebuild the minute by themselves. If this lasts, run " + ABANDON + ".");
+            case LEDGERS_UNREPORTED ->
+                withheld(
+                        "Some ledger shards have not reported what the minute's rows add up to.",
+                        List.of(),
+                        "Bring their nodes back, and see the problems listed.");
+            case ROWS_DIFFER ->
+                withheld(
+                        "The rows that the counters counted do not add up to those that the ledgers made, although the copies agree.",
+                        List.of(),
+                        "Restart the nodes one at a time, which rebuilds the minute from the ledgers. If this lasts, run "
+                                + ABANDON + ".");
+            case SOUND ->
+                withheld(
+                        "The minute is counted, and waits until most of the controller's nodes have confirmed the salt of its noise.",
+                        List.of(),
+                        "They do that by themselves. If this lasts, see the problems listed, and check the links between those nodes.");
         };
     }
 

@@ -57,7 +57,7 @@ public final class PlacementReconciler {
         return intoMinute >= FIRST_CALM_MILLIS && intoMinute <= LAST_CALM_MILLIS;
     }
 
-    /** @param viewAge how long ago the controller confirmed the shard's placement */
+    /** Takes the next step towards a placement that the controller last confirmed {@code viewAge} ago. */
     public void tend(LedgerShard shard, Duration viewAge, boolean calm) {
         if (mayHaveMissedAMove(shard, viewAge)) {
             return;

@@ -1,7 +1,5 @@
 package hushcount.server.control.release;
 
-import java.util.OptionalLong;
-
 import static hushcount.server.control.PaperCluster.FIRST_MINUTE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -35,6 +33,7 @@ import java.time.Duration;
 import java.time.LocalDate;
 import java.util.Collections;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -116,7 +115,8 @@ class CalendarTest {
         assertThat(withheld().remedy()).doesNotContain("abandon");
 
         var draw = new Salting.Draw(FIRST_MINUTE, 0x9e3779b97f4a7c15L);
-        cluster.state = cluster.state.with(cluster.state.progress().with(Salting.NONE.after(draw, Salting.NONE.custody(), 0)));
+        cluster.state =
+                cluster.state.with(cluster.state.progress().with(Salting.NONE.after(draw, Salting.NONE.custody(), 0)));
         var diagnosis = new Diagnosis(cluster.state, cluster.nodeReports);
         cluster.report((_, shard) -> List.of(new Claim(shard, 0, shard < 5 ? 0 : draw.seed())));
         assertThat(publish()).isFalse();

@@ -277,7 +277,8 @@ class PlacementReconcilerTest {
                     if (arguments != null) {
                         commands.add(method.getName() + " " + arguments[0]);
                     }
-                    return new ReplicaStatus(ReplicaStatus.Role.FOLLOWER, term, NODES, true, 100, 100L - unapplied, 0, "");
+                    return new ReplicaStatus(
+                            ReplicaStatus.Role.FOLLOWER, term, NODES, true, 100, 100L - unapplied, 0, "");
                 });
     }
 }
