@@ -11,6 +11,7 @@ import hushcount.server.catalogue.LocalFiles;
 import hushcount.server.identity.Genesis;
 import hushcount.server.ledger.leader.Heirs;
 import hushcount.server.ledger.leader.LeadLoad;
+import hushcount.server.ledger.leader.LeadRoom;
 import hushcount.server.ledger.leader.LeaderFitness;
 import hushcount.server.ledger.leader.ProcessorGauge;
 import hushcount.server.peer.PeerMethod;
@@ -41,6 +42,7 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
@@ -66,8 +68,9 @@ public final class LedgerService implements AutoCloseable {
     private final Capacity capacity;
     private final AuditAlarm auditAlarm;
     private final Map<Integer, Copy> copies = new ConcurrentHashMap<>();
-    private final Backlogs backlogs = new Backlogs(copies.values());
+    private final Backlogs backlogs;
     private final Heirs heirs;
+    private final LeadRoom leadRoom;
     private final LeaderFitness fitness;
     private final Worker upkeep;
     private final DiskGuard disk;
@@ -105,6 +108,7 @@ public final class LedgerService implements AutoCloseable {
         self = peers.self();
         this.cluster = cluster;
         auditAlarm = new AuditAlarm(directory);
+        backlogs = new Backlogs(this::copyBacklogs, new MemoryShares(env.memoryBytes()));
         lease = new Lease(env);
         processor = new ProcessorGauge(env);
         horizon = new Horizon(env, clock);
@@ -117,6 +121,7 @@ public final class LedgerService implements AutoCloseable {
                 shard -> Optional.ofNullable(copies.get(shard))
                         .map(copy -> copy.machine.warmth())
                         .orElse(Heirs.Warmth.SMALL));
+        leadRoom = new LeadRoom(env, capacity::slotBudgetBytes, this::leadNeeds);
         // A node that would refuse all events is not fit to lead.
         fitness = new LeaderFitness(
                 env,
@@ -126,12 +131,14 @@ public final class LedgerService implements AutoCloseable {
                         .filter(_ -> !isUnderMaintenance(peers.self()))
                         .map(copy -> copy.replica),
                 heirs,
+                leadRoom,
                 this::leadLoad);
         this.disk = disk;
         upgrade = new Upgrade(env, peers.self(), directory, disk, capacity);
-        leads = new Leads(env, peers, cluster, clock, copies, capacity, lease);
+        leads = new Leads(env, peers, cluster, clock, copies, capacity, backlogs, lease);
         RememberedHorizon remembered = new RememberedHorizon(env, clock, directory);
-        machines = new MachineUpkeep(env, genesis, limits, raft, cluster, remembered, directory, copies.values());
+        machines = new MachineUpkeep(
+                env, genesis, limits, raft, cluster, remembered, directory, copies.values(), backlogs);
         Surroundings surroundings = new Surroundings(raft);
         replicas = new LedgerReplicas(
                 env,
@@ -275,7 +282,7 @@ public final class LedgerService implements AutoCloseable {
                         batch.size(),
                         Math.max(
                                 own.pressure(),
-                                room.pressureOnMajority(shard.id(), shard.placement(), backlogs.countersPressure())));
+                                room.pressureOnMajority(shard.id(), shard.placement(), backlogs.wholeNodePressure())));
     }
 
     /** A preferred leader counts from its start, so that no other follower takes its memory first. */
@@ -291,6 +298,7 @@ public final class LedgerService implements AutoCloseable {
     private Duration keepUp() throws IOException, InterruptedException {
         measure();
         collectIfLeadersAreShort();
+        leadRoom.review();
         machines.divideMemory(capacity.slotBudgetBytes(), this::isHeir, this::isSuccessor, fitness.isAtEase());
         auditAlarm.save();
         long confirmedAtNanos = env.nanoTime() - cluster.age().toNanos();
@@ -315,11 +323,7 @@ public final class LedgerService implements AutoCloseable {
 
     /** Garbage can take an eighth of the machine, and is no reason for a leader's slots to take turns. */
     private void collectIfLeadersAreShort() {
-        long ledBytes = copies.values().stream()
-                .filter(copy -> copy.replica.isLeader())
-                .mapToLong(copy -> copy.machine.neededBytes())
-                .sum();
-        if (ledBytes > Math.max(0, capacity.slotBudgetBytes())) {
+        if (leadRoom.wantsMore()) {
             capacity.makeRoomForLoad();
             measure();
         }
@@ -346,6 +350,21 @@ public final class LedgerService implements AutoCloseable {
                         .toList();
     }
 
+    private Map<Integer, CopyBacklog> copyBacklogs() {
+        Map<Integer, CopyBacklog> byShard = new TreeMap<>();
+        copies.forEach((shard, copy) -> byShard.put(shard, copy.backlog()));
+        return byShard;
+    }
+
+    private List<LeadRoom.Need> leadNeeds() {
+        return copies.values().stream()
+                .map(copy -> new LeadRoom.Need(
+                        copy.shard.id(),
+                        copy.machine.neededBytes() - copy.machine.olderBytes(),
+                        copy.replica.isLeader()))
+                .toList();
+    }
+
     private LeadLoad leadLoad() {
         return new LeadLoad(
                 copies.values().stream()
@@ -358,6 +377,10 @@ public final class LedgerService implements AutoCloseable {
 
     private void measure() {
         processor.sample();
+        backlogs.measure();
+        if (backlogs.checkpointsPressure() > 1) {
+            fitness.strained();
+        }
         capacity.measure(
                 copies.values().stream()
                         .mapToLong(copy -> copy.machine.listenerBytes() - copy.machine.promisedBytes())
