@@ -72,7 +72,7 @@ class LeadsWithinMemoryTest {
 
         run(Duration.ofMinutes(2), (reconciler, shard) -> {
             reconciler.shedIfShort(shard);
-            reconciler.tend(shard, true);
+            reconciler.tend(shard, Duration.ZERO, true);
         });
 
         assertThat(nodes).map(Node::leads).containsExactly(2, 5, 5);
