@@ -183,3 +183,27 @@ the run with 200 ingest machines was not made.
 | The most acknowledged in a minute, a second for each server (aim: 220,000) | 155,000 | **160,000** |
 
 A longer ramp (06fde91d) held 1.5 million with a p99 of 0.62 s, and 1.8 million with 1.06 s. On a saturated machine the network's tunnels took about a quarter of the core, and the host about a fifth.
+
+## The Java client's cost
+
+Measured with `bench/run client` on a shared and heavily loaded 32-core AMD EPYC virtual machine, over TLS, against
+stand-in nodes in another process that answer after 10 ms. CPU is the whole process's, with garbage collection and
+compilation. Ranges are over 3 runs.
+
+| Load | CPU | Time to a verdict, p50 / p99 |
+|---|---|---|
+| 1.5 million events a second to 3 nodes (`--seconds 20`) | 0.23–0.30 µs an event, at a load average of 50 to 70 | 98–121 / 194–221 ms |
+| 7,500 a second to 48 nodes, on one core (`--nodes 48 --rate 7500 --seconds 60`, one run) | 15% of the core | 258 / 275 ms |
+
+| RPC | Caller | Server |
+|---|---|---|
+| A call of 100 bytes, one at a time | 24–39 µs | 17–20 µs |
+| Each byte of a 1 MiB call | 0.75–1.12 ns | 0.64–1.03 ns |
+| An idle connection's heap | 5.5 KB | not measured |
+
+A small call costs two to three times as much when the machine is idle, because it then has to wake a sleeping core.
+
+## The generator's speed
+
+`bench/run generator` measures it. On one core of a shared AMD EPYC (Zen 5) it makes 11 million realistic events a second
+as numbers, 7.5 million as bytes, and 18 million listener by listener; `counted` makes 20 and 10 million.

@@ -103,3 +103,17 @@ Lanes space all of a session's events evenly, so they cannot make a run of skips
 2,048 ready-made sessions share one cycle of indexes, and each event takes the first free slot at or after its own time. An event is still
 a function of its index, and the file now has the same timing as the benchmark's view. Making every listener's day and sorting the events would
 have been simpler, but needs the whole day in memory.
+
+## The fit of `albums`
+
+The real figures are from 41 people's published Spotify exports, the hetrec2011 Last.fm set and Spotify's daily US chart.
+
+| | Real | `albums` |
+|---|---|---|
+| Plays a listener and day: mean, median, 99th percentile | 68, 49, 336 | 69, 48, 331 |
+| Plays that repeat a track of that day | 24% | 22% |
+| Spread, between large tracks, of the share that 120 points keep | 6 to 10% | 6% |
+| Plays of the top 100 that yesterday predicts within 5%; within 10% | 76%; 91% | 83%; 91% |
+| The same from a week ago | 51%; 72% | 61%; 81% |
+| Plays of the top 100 with no yesterday | 2.7% | 3.5% |
+| Top-ten tracks that are in only one country's top ten | 79% | 83% |
