@@ -2,6 +2,7 @@ package hushcount.cli.read;
 
 import hushcount.cli.api.Api;
 import java.util.List;
+import java.util.stream.Stream;
 import picocli.CommandLine.Option;
 import tools.jackson.databind.JsonNode;
 
@@ -18,19 +19,22 @@ final class Display {
     Format format = Format.TABLE;
 
     void print(Api api, String path, Question question) {
-        show(api.read(formatted(question).at(path)));
+        show(
+                api.read(formatted(question).at(path)),
+                Stream.ofNullable(question.parameters().get("type")).toList());
     }
 
     /** Asks with a body. */
     void print(Api api, String path, JsonNode request) {
-        show(api.query(formatted(Question.about(List.of())).at(path), request));
+        show(api.query(formatted(Question.about(List.of())).at(path), request),
+                request.path("keys").findValuesAsString("type").stream().distinct().toList());
     }
 
     private Question formatted(Question question) {
         return format == Format.TABLE ? question : question.with("format", format);
     }
 
-    private void show(Api.Response response) {
+    private void show(Api.Response response, List<String> askedTypes) {
         if (format != Format.TABLE) {
             System.out.print(response.text());
             return;
@@ -51,7 +55,7 @@ final class Display {
             System.out.println("\nSum\n" + new TerminalRows(List.of(answer.get("sum")), listeners).table());
         }
         if (!rows.rows().isEmpty()) {
-            System.err.println(rows.unit());
+            System.err.println(rows.unit(askedTypes));
         }
         rows.notes().forEach(System.err::println);
     }

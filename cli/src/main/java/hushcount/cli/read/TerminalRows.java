@@ -45,16 +45,23 @@ public record TerminalRows(List<JsonNode> rows, boolean listeners) {
         return Table.of(narrow);
     }
 
-    /** What one unit of a figure is. */
-    public String unit() {
+    /**
+     * What one unit of a figure is.
+     *
+     * @param askedTypes the types that the question was limited to, if any. A group's row does not name them.
+     */
+    public String unit(List<String> askedTypes) {
         if (listeners) {
             return "A count is of listeners, each once a day for a key. A sum over keys or days counts them again.";
         }
         String caps = anyHas("estimate") || anyHas("movement") ? "" : " Those past the caps are left out.";
-        return (rows.stream().allMatch(row -> row.has("type"))
-                        ? "Figures are of events of the row's type."
-                        : "Figures are of events of every type that was sent, such as plays, skips and saves.")
-                + caps;
+        if (rows.stream().allMatch(row -> row.has("type"))) {
+            return "Figures are of events of the row's type." + caps;
+        }
+        if (!askedTypes.isEmpty()) {
+            return "Figures are of events of the type " + String.join(" or ", askedTypes) + "." + caps;
+        }
+        return "Figures are of events of every type that was sent, such as plays, skips and saves." + caps;
     }
 
     Stream<String> notes() {

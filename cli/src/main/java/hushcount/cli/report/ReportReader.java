@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
 /** Asks the cluster for a report's figures. Each is its own look-up, since only the cluster knows the error of a sum. */
@@ -50,9 +51,7 @@ final class ReportReader {
         List<Section> sections = new ArrayList<>(List.of(byDay()));
         breakdowns().forEach(name -> sections.add(by(name)));
         sections.removeIf(section -> section.lines().isEmpty());
-        String unit = subject.containsKey("type") && !listeners
-                ? "Figures are of events of the type " + subject.get("type") + "."
-                : new TerminalRows(List.of(total), listeners).unit();
+        String unit = new TerminalRows(List.of(total), listeners).unit(Stream.ofNullable(subject.get("type")).toList());
         return new Report(
                 subject,
                 days,

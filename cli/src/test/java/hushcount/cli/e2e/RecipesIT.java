@@ -99,6 +99,14 @@ class RecipesIT {
     }
 
     @Test
+    void groupsOfOneTypeAreNotSaidToHoldEveryType() {
+        for (String command : List.of("get", "top")) {
+            assertThat(cli.run(command, "track=" + TRACK, "type=skip", "--group-by", "track").err())
+                    .contains("events of the type skip.");
+        }
+    }
+
+    @Test
     void theSkipRatesIntervalIsAsWideAsTheNoiseOfBothCountsMakesIt() {
         assertThat(recipes).contains("examples/skip_rate.py " + TRACK + "\n");
         Cli script = new Cli(Cli.ROOT.resolve("examples/skip_rate.py"), cli.workDir(), cli.environment());
