@@ -89,7 +89,7 @@ public record Cli(Path launcher, Path workDir, Map<String, String> environment) 
             return finish(patience);
         }
 
-        private Run finish(Duration longest) {
+        public Run finish(Duration longest) {
             try {
                 process.getOutputStream().close();
             } catch (IOException e) {
