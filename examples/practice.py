@@ -10,11 +10,14 @@ import json
 import math
 import random
 import sys
+import urllib.error
 import urllib.request
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from datetime import datetime, timedelta, timezone
+from http import HTTPStatus
 from pathlib import Path
+from time import sleep
 from typing import Any
 
 EXAMPLES = Path(__file__).resolve().parent
@@ -81,8 +84,14 @@ def main(folder: str, until: datetime) -> None:
 
     def operate(path: str, body: bytes | None = None) -> Any:
         headers = {"Authorization": f"Bearer {tokens['operator']}", "Content-Type": "application/json"}
-        with urllib.request.urlopen(urllib.request.Request(url + path, body, headers), timeout=120) as answer:
-            return json.load(answer)
+        while True:
+            try:
+                with urllib.request.urlopen(urllib.request.Request(url + path, body, headers), timeout=120) as answer:
+                    return json.load(answer)
+            except urllib.error.HTTPError as error:
+                if error.code != HTTPStatus.SERVICE_UNAVAILABLE:
+                    sys.exit(json.load(error)["detail"])
+                sleep(1)
 
     now = moment(operate("/v1/status")["clock"])
     producer = hushcount.Client(url, tokens["ingest"])

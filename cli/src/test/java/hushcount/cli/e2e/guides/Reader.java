@@ -19,6 +19,8 @@ final class Reader implements AutoCloseable {
     /** One command plays eleven days, and each of their releases waits for the disk. */
     private static final Duration PATIENCE = Duration.ofMinutes(15);
 
+    private static final String SHOWN_FOLDER = "/home/you/hushcount";
+
     private final int port = FreePorts.find(3);
     private final Map<String, String> addresses = new HashMap<>(Map.of("127.0.0.1:7700", "127.0.0.1:" + port));
     private final Cli bash;
@@ -48,7 +50,7 @@ final class Reader implements AutoCloseable {
             for (Step step : steps) {
                 System.out.println(guide + ": $ " + step.command());
                 Cli.Run run = step.command().startsWith("hushcount up ") ? restartCluster(step) : finish(step);
-                String output = run.out() + "\n" + run.err();
+                String output = (run.out() + "\n" + run.err()).replace(bash.workDir().toRealPath().toString(), SHOWN_FOLDER);
                 assertThat(step.missingFrom(output))
                         .as("lines that %s shows for `%s`, which printed:%n%s", guide, step.command(), output)
                         .isEmpty();
