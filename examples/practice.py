@@ -2,7 +2,8 @@
 """Plays invented listening into a test cluster, from the time on its clock until TIME, and moves the clock along.
 
 Usage: examples/practice.py DIR TIME
-docs/guides/release-day.md starts the cluster. The tracks are those of practice.csv, and every run makes the same events.
+docs/guides/release-day.md starts the cluster.
+The tracks are those of practice.csv, and every run makes the same events.
 """
 
 import csv
@@ -72,7 +73,7 @@ def events(now: datetime) -> Iterator[dict[str, object]]:
         [region] = dice.choices(list(REGIONS), list(REGIONS.values()))
         listener = {"user": f"u{dice.randrange(LISTENERS)}", "region": region, "time": time}
         for track in tracks:
-            for kind in ["play"] + dice.choices([[], ["skip"], ["save"]], [70, 20, 10])[0]:
+            for kind in dice.choices([["play"], ["play", "skip"], ["play", "save"]], [70, 20, 10])[0]:
                 yield {**listener, "event_id": f"{time}/{session}/{track}/{kind}", "track": track, "type": kind}
             if dice.random() < 0.3:
                 break

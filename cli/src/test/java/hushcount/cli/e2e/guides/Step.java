@@ -19,8 +19,8 @@ record Step(String command, String shown) {
     private static final Pattern COMMAND_AND_OUTPUT =
             Pattern.compile("(?m)^\\$ ((?:.*\\\\\n)*.*)\n((?:(?!\\$ ).*\n)*)");
 
-    /** Noise decides the numbers and the quality, and whether a row has an estimate, an upper bound or any figure at all. */
-    private static final Pattern VARYING = Pattern.compile("\\b[0-9a-f]{16}\\b|-?\\d+([,.]\\d+)*|,|\\b(null|true|false|to|or more|"
+    /** A cluster's id is random, and noise decides the numbers, the quality, and which of a row's figures are null. */
+    private static final Pattern VARYING = Pattern.compile("-?\\b[0-9a-f]{8,}\\b|-?\\d+([,.]\\d+)*|,|\\b(null|true|false|to|or more|"
             + Arrays.stream(Quality.values()).map(Quality::word).collect(joining("|")) + ")\\b|\"");
 
     static List<Step> allOf(String page) {

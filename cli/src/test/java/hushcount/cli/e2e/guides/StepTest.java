@@ -31,7 +31,14 @@ class StepTest {
     }
 
     @Test
-    void anotherColumnOrAMissingRowIsOne() {
+    void anotherClusterIdIsNoDifference() {
+        Step group = new Step("hushcount send", "group hushcount-9d3d85647f9a784b.");
+        assertThat(group.missingFrom("group hushcount-c550c795dd137511.")).isEmpty();
+        assertThat(group.missingFrom("group hushcount-0550179511137511.")).isEmpty();
+    }
+
+    @Test
+    void anotherColumnOrAMissingRowIsADifference() {
         assertThat(TABLE.missingFrom(TABLE.shown().replace("total", "count"))).containsExactly(HEADER.strip());
         assertThat(TABLE.missingFrom(TABLE.shown().replace("US", "DE"))).hasSize(1);
     }
