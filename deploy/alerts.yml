@@ -1,4 +1,4 @@
-# Prometheus alert rules. Scrape every node under the job name "hushcount". docs/guides/operations.md has the remedies in full.
+# Prometheus alert rules. Scrape every node under the job name "hushcount". docs/guides/on-call.md has the remedies in full.
 groups:
   - name: hushcount
     rules:

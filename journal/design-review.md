@@ -40,7 +40,7 @@ decision spread over several files.
 | The server used two classes each named `Segment`, `Standing`, `Release`, `Releases` and `Stamp`. | `LogSegment`, `ChunkSegment`, `ReplicaStanding`, `ShardRelease`, `ShardReleases`, `MinuteStamp` |
 | The stand-in that hides an absent key was computed in two places. | `KeyId.standIn` |
 | One method was dead, and the formatter had broken four comments. | Mended |
-| The sizing rules predated both new tables: 75 bytes of disk an event, against 37 to 45 measured. | [A table](../docs/guides/operations.md#sizing), which says what is extrapolated |
+| The sizing rules predated both new tables: 75 bytes of disk an event, against 37 to 45 measured. | [A table](../docs/reference/nodes.md#sizing), which says what is extrapolated |
 | `experiments/` had no index. | It has one. |
 
 No stored byte or message changed. None of the moved code runs for each event, so nothing was timed again.

@@ -40,7 +40,7 @@ a fifth to the kernel's clearing of pages, a quarter to replaying, and about an 
 
 With 402,087 ordinary listeners of 50 events, and tails up to a third of the images, a copy took 769 ns an event and 1.2 KB of disk for a listener.
 
-**Tidewell's disks, by arithmetic.** 200 disks of 32 GiB are 6.9 TB. Three copies of 40 million listeners take 3.3 TB. By [the sizing rules](../docs/guides/operations.md#sizing), the open day's counters take 1.2 TB, 30 retained days
+**Tidewell's disks, by arithmetic.** 200 disks of 32 GiB are 6.9 TB. Three copies of 40 million listeners take 3.3 TB. By [the sizing rules](../docs/reference/nodes.md#sizing), the open day's counters take 1.2 TB, 30 retained days
 0.9 TB, and each node's 4 GiB for logs and reserve 0.9 TB. That is 6.2 TB. It fits, but not with a zone's copies rebuilt on the other nodes.
 
 ### What each change gained

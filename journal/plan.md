@@ -16,7 +16,7 @@ not measured, and two corrections were built from the start:
   series, with its own weight at 1/√factor. Keys with over about 1,000 counted events in the sample keep more of their own
   course, so that hits still show. The tallies behind `estimate` are treated alike.
 
-With a factor of 1 both do nothing. [docs/guides/plan.md](../docs/guides/plan.md#how-close-it-is) compares the result with whole days:
+With a factor of 1 both do nothing. [docs/guides/plan.md](../docs/reference/plan.md#how-close-it-is) compares the result with whole days:
 `estimate`'s useful share is within a point. That of `count` was 5.7% against 6.6% at 10 million listeners. The whole days
 are of another seed. The full-rate day cannot be checked like this.
 

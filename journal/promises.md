@@ -51,7 +51,7 @@ A test was matched to a promise by the manual or by its methods' names, and was 
 | A late feed is marked, at most one mover in twenty is chance, and local days add up. | `DelayedFeedIT`, `MoversTest`, `LocalDaysTest` |
 | A request within the limits fits a small heap, and one beyond them is refused. | `LargeReadIT`, `LongKeysIT`, `HttpIT` |
 
-## [Durability](../docs/guides/operations.md#backup-and-restore)
+## [Durability](../docs/reference/backups.md)
 
 | Promise | Checked by |
 |---|---|

@@ -79,7 +79,7 @@ A batch waits for the slowest of its shards, and about six of the 48 machines we
 minute's end. Producers also wait up to 0.5 s to fill a request, since 200 of them cost each server about 380 requests a second.
 
 **33 are too few.** They were saturated, and ran out of memory in the spike's fifth minute. That build was then killed by the system,
-and a node now [refuses events](../docs/guides/operations.md#sizing) first. No size between 33 and 48 was tried.
+and a node now [refuses events](../docs/reference/nodes.md#sizing) first. No size between 33 and 48 was tried.
 
 **The 48 have little to spare.** Two other runs of them did worse:
 

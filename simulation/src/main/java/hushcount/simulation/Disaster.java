@@ -18,7 +18,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
-/** What stops releases until the operator takes one of the ways out in docs/guides/operations.md. It needs a test clock. */
+/** What stops releases until the operator takes one of the ways out in docs/reference/recovery.md. It needs a test clock. */
 public enum Disaster {
     /** Two nodes lose all their ledgers and counters at once. */
     TWO_COPIES_LOST {

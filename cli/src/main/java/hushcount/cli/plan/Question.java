@@ -49,7 +49,7 @@ record Question(List<String> fields, double events, int days, double within) {
                 .filter(index -> keys.get(index).standsAlone() && isAbout(keys.get(index)))
                 .findFirst()
                 .orElseThrow(() -> Failure.misuse("--config has no hourly or daily rollup by " + name()
-                        + ". Add one with any share and caps; docs/guides/rollups.md has an example"));
+                        + ". Add one with any share and caps; docs/guides/keys.md has an example"));
     }
 
     private boolean isAbout(KeySpec rollup) {
