@@ -26,8 +26,11 @@ final class Display {
 
     /** Asks with a body. */
     void print(Api api, String path, JsonNode request) {
-        show(api.query(formatted(Question.about(List.of())).at(path), request),
-                request.path("keys").findValuesAsString("type").stream().distinct().toList());
+        show(
+                api.query(formatted(Question.about(List.of())).at(path), request),
+                request.path("keys").findValuesAsString("type").stream()
+                        .distinct()
+                        .toList());
     }
 
     private Question formatted(Question question) {

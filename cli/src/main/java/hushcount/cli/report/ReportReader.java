@@ -51,7 +51,8 @@ final class ReportReader {
         List<Section> sections = new ArrayList<>(List.of(byDay()));
         breakdowns().forEach(name -> sections.add(by(name)));
         sections.removeIf(section -> section.lines().isEmpty());
-        String unit = new TerminalRows(List.of(total), listeners).unit(Stream.ofNullable(subject.get("type")).toList());
+        String unit = new TerminalRows(List.of(total), listeners)
+                .unit(Stream.ofNullable(subject.get("type")).toList());
         return new Report(
                 subject,
                 days,

@@ -101,7 +101,8 @@ class RecipesIT {
     @Test
     void groupsOfOneTypeAreNotSaidToHoldEveryType() {
         for (String command : List.of("get", "top")) {
-            assertThat(cli.run(command, "track=" + TRACK, "type=skip", "--group-by", "track").err())
+            assertThat(cli.run(command, "track=" + TRACK, "type=skip", "--group-by", "track")
+                            .err())
                     .contains("events of the type skip.");
         }
     }

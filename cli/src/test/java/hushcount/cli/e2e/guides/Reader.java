@@ -28,7 +28,8 @@ final class Reader implements AutoCloseable {
 
     Reader(Path folder) throws IOException {
         for (String name : List.of("bin", "examples")) {
-            Files.createSymbolicLink(folder.resolve(name), Cli.ROOT.resolve(name).toAbsolutePath());
+            Files.createSymbolicLink(
+                    folder.resolve(name), Cli.ROOT.resolve(name).toAbsolutePath());
         }
         Files.createFile(folder.resolve("exported"));
         bash = new Cli(Path.of("bash"), folder, Cli.in(folder).environment())
@@ -50,7 +51,8 @@ final class Reader implements AutoCloseable {
             for (Step step : steps) {
                 System.out.println(guide + ": $ " + step.command());
                 Cli.Run run = step.command().startsWith("hushcount up ") ? restartCluster(step) : finish(step);
-                String output = (run.out() + "\n" + run.err()).replace(bash.workDir().toRealPath().toString(), SHOWN_FOLDER);
+                String output = (run.out() + "\n" + run.err())
+                        .replace(bash.workDir().toRealPath().toString(), SHOWN_FOLDER);
                 assertThat(step.missingFrom(output))
                         .as("lines that %s shows for `%s`, which printed:%n%s", guide, step.command(), output)
                         .isEmpty();

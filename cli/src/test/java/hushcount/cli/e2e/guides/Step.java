@@ -20,8 +20,9 @@ record Step(String command, String shown) {
             Pattern.compile("(?m)^\\$ ((?:.*\\\\\n)*.*)\n((?:(?!\\$ ).*\n)*)");
 
     /** A cluster's id is random, and noise decides the numbers, the quality, and which of a row's figures are null. */
-    private static final Pattern VARYING = Pattern.compile("-?\\b[0-9a-f]{8,}\\b|-?\\d+([,.]\\d+)*|,|\\b(null|true|false|to|or more|"
-            + Arrays.stream(Quality.values()).map(Quality::word).collect(joining("|")) + ")\\b|\"");
+    private static final Pattern VARYING =
+            Pattern.compile("-?\\b[0-9a-f]{8,}\\b|-?\\d+([,.]\\d+)*|,|\\b(null|true|false|to|or more|"
+                    + Arrays.stream(Quality.values()).map(Quality::word).collect(joining("|")) + ")\\b|\"");
 
     static List<Step> allOf(String page) {
         return BLOCK.matcher(page)
@@ -41,7 +42,7 @@ record Step(String command, String shown) {
         List<String> printed = output.lines().map(Step::shapeOf).toList();
         return shown.lines()
                 .filter(line -> !line.isEmpty() && !line.equals("...") && !explainsAQuality(line))
-.filter(line -> !printed.contains(shapeOf(line)))
+                .filter(line -> !printed.contains(shapeOf(line)))
                 .toList();
     }
 
@@ -50,6 +51,9 @@ record Step(String command, String shown) {
     }
 
     private static String shapeOf(String line) {
-        return VARYING.matcher(line).replaceAll(" ").replaceAll("[\\s\\uFEFF]+", " ").strip();
+        return VARYING.matcher(line)
+                .replaceAll(" ")
+                .replaceAll("[\\s\\uFEFF]+", " ")
+                .strip();
     }
 }

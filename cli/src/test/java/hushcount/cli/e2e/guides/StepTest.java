@@ -21,7 +21,8 @@ class StepTest {
                 ```console
                 $ slow
                 ```
-                """)).containsExactly(new Step("quiet", ""), new Step("long \\\n    --option", "output\n"));
+                """))
+                .containsExactly(new Step("quiet", ""), new Step("long \\\n    --option", "output\n"));
     }
 
     @Test
