@@ -2,6 +2,7 @@ package hushcount.server.ledger;
 
 import hushcount.env.Clock;
 import hushcount.server.view.ClusterView;
+import java.time.Duration;
 
 /**
  * This node's right to give verdicts. The copies of a shard that are cut off together can go on committing, while the
@@ -19,6 +20,11 @@ final class Lease {
     /** @param confirmedAtNanos when the view that this node's copies have followed was the newest */
     void renew(long confirmedAtNanos) {
         endNanos = confirmedAtNanos + ClusterView.LEASE.toNanos();
+    }
+
+    /** How long ago the view that this node's copies have followed was the newest. */
+    Duration age() {
+        return ClusterView.LEASE.plusNanos(clock.nanoTime() - endNanos);
     }
 
     boolean holds() {
