@@ -72,7 +72,7 @@ public final class Planner {
         this.allSizes = pool.forShards().stream()
                 .mapToDouble(node -> sizes.of(node.id()))
                 .sum();
-        this.splits = new SplitPace(state.topology().ledgers(), nodeReports);
+        this.splits = new SplitPace(state.topology().ledgers(), nodeReports, state.progress().nextMinute());
         this.nextLedgerId = state.policy().nextLedgerId();
     }
 
@@ -184,7 +184,7 @@ public final class Planner {
         boolean isCalm =
                 pool.usable().size() == state.topology().roster().nodes().size();
         new SuccessorPlanner(shards, pool.cells(), mover, this::cargo)
-                .spread(shard -> isSlowToOpen(shard) && healthy(shard), isCalm);
+                .spread(shard -> isSlowToOpen(shard) && !isTooLarge(shard) && healthy(shard), isCalm);
         return List.copyOf(shards);
     }
 

@@ -14,8 +14,10 @@ import java.util.Set;
 final class SplitPace {
     /** Splits happen as a minute ends, and its release waits for the slowest node. */
     private static final int MOST_SPLITS = 48;
-    /** One in so many shards may split for its size in a minute, so all have done so within 45 minutes. */
-    private static final int SHARDS_FOR_AN_UNHURRIED_SPLIT = 64;
+    /** A cluster is not settled while a split is ordered, and no node of that shard may be stopped. The other minutes are for that. */
+    private static final int MINUTES_BETWEEN_TURNS = 3;
+    /** One in so many shards may split for its size in a turn, so all have done so within about 50 minutes. */
+    private static final int SHARDS_FOR_AN_UNHURRIED_SPLIT = 24;
 
     private final int mostUnhurried;
     private final Set<String> leadersOfSplits = new HashSet<>();
@@ -24,8 +26,8 @@ final class SplitPace {
 
     private int splitting;
 
-    SplitPace(List<LedgerShard> shards, NodeReports nodeReports) {
-        mostUnhurried = Math.ceilDiv(shards.size(), SHARDS_FOR_AN_UNHURRIED_SPLIT);
+    SplitPace(List<LedgerShard> shards, NodeReports nodeReports, int minute) {
+        mostUnhurried = minute % MINUTES_BETWEEN_TURNS == 0 ? Math.ceilDiv(shards.size(), SHARDS_FOR_AN_UNHURRIED_SPLIT) : 0;
         for (LedgerShard shard : shards) {
             if (!hasAllCopiesReady(shard, nodeReports)) {
                 busyNodes.addAll(shard.placement().members());

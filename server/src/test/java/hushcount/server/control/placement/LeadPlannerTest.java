@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.control.PaperCluster;
+import hushcount.server.control.release.Agreement.Claim;
 import hushcount.server.control.status.Diagnosis;
 import hushcount.server.view.LedgerShard;
 import hushcount.server.view.Placement;
@@ -242,13 +243,18 @@ class LeadPlannerTest {
         int before = leaders(cluster).size();
         cluster.leadBytes = shard -> (long) (shard.share() * before * MEMORY_BYTES / 15);
 
-        for (int minute = 0; minute < 45; minute++) {
+        for (int minute = 0, unsettledMinutes = 0; minute < 55; minute++) {
             cluster.plan();
+            boolean splits = cluster.state.topology().ledgers().stream().anyMatch(shard -> shard.splitChild() != 0);
+            unsettledMinutes = splits ? unsettledMinutes + 1 : 0;
+            assertThat(unsettledMinutes).as("minutes that a rolling restart waits").isLessThan(2);
             assertThat(cluster.state.topology().ledgers())
                     .filteredOn(shard -> shard.splitChild() != 0)
-                    .hasSizeLessThanOrEqualTo(4)
+                    .hasSizeLessThan(10)
                     .flatMap(shard -> shard.placement().members())
                     .doesNotHaveDuplicates();
+            cluster.report((_, shard) -> List.of(new Claim(shard, 0, 0)));
+            assertThat(cluster.publish()).isTrue();
         }
         assertThat(leaders(cluster)).hasSize(2 * before);
     }
