@@ -16,7 +16,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Queue;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -79,7 +80,9 @@ public final class Proposer {
     private final Runnable wake;
     private final Backlog backlog = new Backlog();
     private final Pace pace;
-    private final AtomicInteger inFlight = new AtomicInteger();
+    /** The parts of each entry that is with the judge or in the log. */
+    private final Queue<List<Part>> inFlight = new ConcurrentLinkedQueue<>();
+
     private volatile boolean sealing;
     /** When it was last idle, or gave a verdict promptly. */
     private volatile long easeNanos;
@@ -116,7 +119,7 @@ public final class Proposer {
     public long lead(Standing committed, Orders orders) {
         long now = env.nanoTime();
         answerAll(backlog.takeArrivedBefore(now - PATIENCE_NANOS), BUSY);
-        if (backlog.bytes() == 0 && inFlight.get() == 0) {
+        if (backlog.bytes() == 0 && inFlight.isEmpty()) {
             easeNanos = now;
         }
         int minute = Math.max(committed.openMinute(), Minutes.of(orders.timeMillis()));
@@ -155,6 +158,10 @@ public final class Proposer {
         if (backlog.bytes() > 0) {
             answerAll(backlog.take(Backlog.MOST_BYTES * 2), replica.isLeader() ? BUSY : notLeader());
         }
+        // The judge would learn of the lost lead only by its next proposal, after it has opened every slot.
+        if (!inFlight.isEmpty() && !replica.isLeader() && isOpeningSlots.getAsBoolean()) {
+            inFlight.forEach(parts -> answerAll(parts, notLeader()));
+        }
     }
 
     /** Turns away what waits and all that comes later. */
@@ -181,13 +188,13 @@ public final class Proposer {
     private boolean entryIsDue(long now) {
         int waiting = backlog.bytes();
         return waiting >= FULL_ENTRY_BYTES
-                ? inFlight.get() < MOST_IN_FLIGHT
+                ? inFlight.size() < MOST_IN_FLIGHT
                 : waiting > 0 && maySendSmallEntry() && pace.untilNext(now) <= 0;
     }
 
     /** Parts that stayed here while slots open would be refused, and their producers would then pause for seconds. */
     private boolean maySendSmallEntry() {
-        return inFlight.get() == 0 || (inFlight.get() < MOST_WAITING_FOR_SLOTS && isOpeningSlots.getAsBoolean());
+        return inFlight.isEmpty() || (inFlight.size() < MOST_WAITING_FOR_SLOTS && isOpeningSlots.getAsBoolean());
     }
 
     private static Entry entry(List<DayRules> news, Orders orders, List<EventBatch> batches) {
@@ -207,9 +214,9 @@ public final class Proposer {
 
     private void send(Entry entry, List<Part> parts, Supplier<CompletableFuture<Boolean>> timeInDoubt) {
         CompletableFuture<List<Verdicts>> applied = log.add(entry);
-        inFlight.incrementAndGet();
+        inFlight.add(parts);
         CompletableFuture<List<Verdicts>> judged = applied.whenComplete((_, _) -> {
-                    inFlight.decrementAndGet();
+                    inFlight.remove(parts);
                     wake.run();
                 })
                 .thenCompose(verdicts -> RefusalsByTime.takenBackIf(timeInDoubt, verdicts));

@@ -101,6 +101,16 @@ class ProposerTest {
     }
 
     @Test
+    void partsThatWaitForSlotsAreSentOnAsSoonAsTheLeadIsLost() {
+        isOpeningSlots = true;
+        var outcome = proposer.submit(batch(1, user -> user));
+        lead(T0);
+
+        proposer.standBy();
+        assertThat(outcome).isCompletedWithValue(new Ingest.NotLeader("b"));
+    }
+
+    @Test
     void aSealOvertakesAFullQueue() {
         EventBatch batch = batch(10_000, user -> user);
         int accepted = 0;
@@ -199,6 +209,9 @@ class ProposerTest {
                 Replica.class.getClassLoader(), new Class<?>[] {Replica.class}, (_, method, arguments) -> {
                     if (method.getName().equals("leaderHint")) {
                         return Optional.of("b");
+                    }
+                    if (method.getName().equals("isLeader")) {
+                        return false;
                     }
                     entries.add(Entry.decode((byte[]) arguments[0]));
                     answers.add(new CompletableFuture<>());
