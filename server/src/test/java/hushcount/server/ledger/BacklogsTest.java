@@ -3,15 +3,20 @@ package hushcount.server.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.fixtures.KnownBug;
+import hushcount.server.store.MemoryShares;
 import java.time.Duration;
-import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class BacklogsTest {
+    private static final CopyBacklog WITHIN_ITS_LIMIT = new CopyBacklog(0, 0, 90 << 20, 250 << 20);
+
     private static double pressureOfCountersBehindFor(int seconds) {
-        Backlogs backlogs = new Backlogs(List.of());
+        Backlogs backlogs = nodeWithCopies(0);
         backlogs.watchCounters(() -> Duration.ofSeconds(seconds));
-        return backlogs.pressures().counters();
+        return backlogs.pressures().wholeNode();
     }
 
     @Test
@@ -24,5 +29,24 @@ class BacklogsTest {
     @KnownBug(ids = "G15", shownBy = "the pressure of a burst")
     void aBurstIsSlowedBeforeItDelaysAReleaseBySeconds() {
         assertThat(pressureOfCountersBehindFor(8)).as("the pressure of a burst").isGreaterThan(1);
+    }
+
+    @Test
+    void copiesThatAreEachWithinTheirLimitCanPutTheNodeOverItsOwn() {
+        assertThat(nodeWithCopies(5).pressures()).isEqualTo(Backlogs.Pressures.NONE);
+
+        Backlogs behind = nodeWithCopies(20);
+        assertThat(behind.pressures().byShard()).isEmpty();
+        assertThat(behind.pressures().wholeNode()).isGreaterThan(1.5);
+        assertThat(behind.describe()).singleElement().asString().contains("1800 MiB of effects to checkpoint");
+    }
+
+    private static Backlogs nodeWithCopies(int count) {
+        Map<Integer, CopyBacklog> copies = IntStream.rangeClosed(1, count)
+                .boxed()
+                .collect(Collectors.toMap(shard -> shard, _ -> WITHIN_ITS_LIMIT));
+        var backlogs = new Backlogs(() -> copies, new MemoryShares(4L << 30));
+        backlogs.measure();
+        return backlogs;
     }
 }

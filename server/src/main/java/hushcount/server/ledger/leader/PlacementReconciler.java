@@ -28,13 +28,22 @@ public final class PlacementReconciler {
     private static final long LONGEST_GAP_NANOS = TimeUnit.SECONDS.toNanos(20);
 
     private static final long ASKING_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+    /** Leaves the node the time to collect its garbage. */
+    private static final Duration SHORTAGE_FOR_STAND_INS = Duration.ofSeconds(1);
+    /** The leads that belong elsewhere go first, and the controller may yet find a warm heir. */
+    private static final Duration SHORTAGE_FOR_OWN_LEADS = Duration.ofSeconds(10);
+
+    /** @param cameBack it has lost the lead since it was to leave, and has it again */
+    private record Leaving(long term, long sinceNanos, boolean cameBack) {}
 
     private final Clock clock;
     private final Replica replica;
     private final LeaderFitness fitness;
     private long gapNanos = SHORTEST_GAP_NANOS;
     private long lastTryNanos;
-    private @Nullable Long leavingSinceNanos;
+    private long term = -1;
+    private long leadsSinceNanos;
+    private @Nullable Leaving leaving;
     private long askedNanos;
 
     public PlacementReconciler(Clock clock, Replica replica, LeaderFitness fitness) {
@@ -52,13 +61,17 @@ public final class PlacementReconciler {
         return intoMinute >= FIRST_CALM_MILLIS && intoMinute <= LAST_CALM_MILLIS;
     }
 
-    public void tend(LedgerShard shard, boolean calm) {
+    /** Takes the next step towards a placement that the controller last confirmed {@code viewAge} ago. */
+    public void tend(LedgerShard shard, Duration viewAge, boolean calm) {
+        if (mayHaveMissedAMove(shard, viewAge)) {
+            return;
+        }
         List<String> target = shard.placement().target();
         // Only a leader that leaves has to hand over.
         if (target.contains(fitness.self())) {
-            leavingSinceNanos = null;
+            leaving = null;
             replica.changeMembers(target);
-        } else if (calm && awaitsWarmHeir(shard)) {
+        } else if (calm && awaitsHeir(shard)) {
             standDown(shard);
         } else if (calm) {
             replica.changeMembers(target);
@@ -115,7 +128,38 @@ public final class PlacementReconciler {
         long lastIndex = replica.status().lastIndex();
         shard.placement().target().stream()
                 .takeWhile(node -> !node.equals(fitness.self()))
-                .forEach(node -> offerLead(node, fitness.isAble(node, shard.id(), lastIndex, Duration.ZERO), () -> {}));
+                .forEach(node -> offerLead(node, fitness.canHold(node, shard.id(), lastIndex), () -> {}));
+    }
+
+    /**
+     * Gives the lead away if this node lacks the memory for all that it leads. Events wait while slots take turns, so the heir need not
+     * be warm. That matters after a power cut: no node has the time to warm a follower, and the controller moves no lead until the files
+     * are checked.
+     */
+    public void shedIfShort(LedgerShard shard) {
+        Duration shortFor = fitness.room().shortFor();
+        boolean isPreferred = shard.placement().target().getFirst().equals(fitness.self());
+        if (shortFor.compareTo(isPreferred ? SHORTAGE_FOR_OWN_LEADS : SHORTAGE_FOR_STAND_INS) < 0 || !mayAsk()) {
+            return;
+        }
+        long lastIndex = replica.status().lastIndex();
+        CompletableFuture<Boolean> isPlaced = CompletableFuture.completedFuture(false);
+        // One after the other, since each that agrees sets memory aside.
+        for (String node : shard.placement().target()) {
+            if (!node.equals(fitness.self())) {
+                isPlaced = isPlaced.thenCompose(
+                        placed -> placed ? CompletableFuture.completedFuture(true) : shedTo(node, shard, lastIndex));
+            }
+        }
+    }
+
+    private CompletableFuture<Boolean> shedTo(String node, LedgerShard shard, long lastIndex) {
+        CompletableFuture<Boolean> willing = fitness.canHold(node, shard.id(), lastIndex);
+        offerLead(node, willing.thenApply(yes -> yes && fitness.room().releaseIfShort(shard.id())), () -> {
+            fitness.relieved();
+            LOG.info("This node lacks the memory to lead ledger {}, and offers it to {}", shard.id(), node);
+        });
+        return willing;
     }
 
     /** For a leader that is under maintenance, or leaves. It is not too slow, so it needs no rest before it leads again. */
@@ -130,12 +174,30 @@ public final class PlacementReconciler {
         }
     }
 
-    /** Changing the members would hand the lead to any of them at once, warm or not. */
-    private boolean awaitsWarmHeir(LedgerShard shard) {
-        if (leavingSinceNanos == null) {
-            leavingSinceNanos = clock.nanoTime();
+    /**
+     * A voter that the placement does not name may have been added by an earlier leader with a newer view. Only a view that was
+     * confirmed during this term shows that the voter has to go.
+     */
+    private boolean mayHaveMissedAMove(LedgerShard shard, Duration viewAge) {
+        ReplicaStatus status = replica.status();
+        if (status.term() != term) {
+            term = status.term();
+            leadsSinceNanos = clock.nanoTime();
         }
-        return fitness.needsWarming(shard.id()) && clock.nanoTime() - leavingSinceNanos < LONGEST_GAP_NANOS;
+        return viewAge.toNanos() > clock.nanoTime() - leadsSinceNanos
+                && !status.members().stream().allMatch(shard.placement()::heldBy);
+    }
+
+    /**
+     * Changing the members would hand the lead to the first of them at once, without asking. That will not do for a large shard, whose
+     * heir must be warm, or once the lead has come back, as it does from a node that takes no events.
+     */
+    private boolean awaitsHeir(LedgerShard shard) {
+        if (leaving == null || leaving.term != term) {
+            leaving = new Leaving(term, clock.nanoTime(), leaving != null);
+        }
+        return (leaving.cameBack || fitness.needsWarming(shard.id()))
+                && clock.nanoTime() - leaving.sinceNanos < LONGEST_GAP_NANOS;
     }
 
     private void offerLead(String node, CompletableFuture<Boolean> willing, Runnable whenTried) {
