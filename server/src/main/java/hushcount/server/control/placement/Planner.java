@@ -72,7 +72,8 @@ public final class Planner {
         this.allSizes = pool.forShards().stream()
                 .mapToDouble(node -> sizes.of(node.id()))
                 .sum();
-        this.splits = new SplitPace(state.topology().ledgers(), nodeReports, state.progress().nextMinute());
+        this.splits = new SplitPace(
+                state.topology().ledgers(), nodeReports, state.progress().nextMinute());
         this.nextLedgerId = state.policy().nextLedgerId();
     }
 

@@ -27,7 +27,8 @@ final class SplitPace {
     private int splitting;
 
     SplitPace(List<LedgerShard> shards, NodeReports nodeReports, int minute) {
-        mostUnhurried = minute % MINUTES_BETWEEN_TURNS == 0 ? Math.ceilDiv(shards.size(), SHARDS_FOR_AN_UNHURRIED_SPLIT) : 0;
+        mostUnhurried =
+                minute % MINUTES_BETWEEN_TURNS == 0 ? Math.ceilDiv(shards.size(), SHARDS_FOR_AN_UNHURRIED_SPLIT) : 0;
         for (LedgerShard shard : shards) {
             if (!hasAllCopiesReady(shard, nodeReports)) {
                 busyNodes.addAll(shard.placement().members());

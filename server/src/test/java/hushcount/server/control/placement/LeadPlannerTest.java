@@ -247,7 +247,9 @@ class LeadPlannerTest {
             cluster.plan();
             boolean splits = cluster.state.topology().ledgers().stream().anyMatch(shard -> shard.splitChild() != 0);
             unsettledMinutes = splits ? unsettledMinutes + 1 : 0;
-            assertThat(unsettledMinutes).as("minutes that a rolling restart waits").isLessThan(2);
+            assertThat(unsettledMinutes)
+                    .as("minutes that a rolling restart waits")
+                    .isLessThan(2);
             assertThat(cluster.state.topology().ledgers())
                     .filteredOn(shard -> shard.splitChild() != 0)
                     .hasSizeLessThan(10)
