@@ -30,6 +30,7 @@ final class Backlogs {
 
     private final Supplier<Map<Integer, CopyBacklog>> copies;
     private final long mostOverdueBytes;
+    private volatile Map<Integer, CopyBacklog> measured = Map.of();
     private volatile long overdueBytes;
     private volatile Supplier<Duration> countersBehind = () -> Duration.ZERO;
 
@@ -39,11 +40,15 @@ final class Backlogs {
         mostOverdueBytes = shares.overdueEffects();
     }
 
-    /** Adds up the copies' overdue checkpoints, which would cost too much for every batch. */
+    /** Takes note of the copies' backlogs, since adding them up would cost too much for every batch. */
     void measure() {
-        overdueBytes = copies.get().values().stream()
-                .mapToLong(CopyBacklog::overdueBytes)
-                .sum();
+        measured = copies.get();
+        overdueBytes = measured.values().stream().mapToLong(CopyBacklog::overdueBytes).sum();
+    }
+
+    /** Whether this node is too far behind to lead that shard. Its verdicts do not show that, since it refuses what it has no time for. */
+    boolean holdsBack(int shard) {
+        return checkpointsPressure() > 1 || measured.getOrDefault(shard, CopyBacklog.NONE).pressure() > 1;
     }
 
     /** Twenty copies that are each within their own limit can be gigabytes behind together. */

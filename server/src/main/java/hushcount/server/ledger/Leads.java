@@ -118,7 +118,7 @@ final class Leads implements AutoCloseable {
                 }
                 if (isColdWinner && takesEvents) {
                     copy.reconciler.deferToPreferred(copy.shard);
-                } else if (copy.proposer.isStrained() || backlogs.checkpointsPressure() > 1 || !takesEvents) {
+                } else if (copy.proposer.isStrained() || backlogs.holdsBack(copy.shard.id()) || !takesEvents) {
                     copy.reconciler.seekRelief(copy.shard, takesEvents);
                 }
             } else {

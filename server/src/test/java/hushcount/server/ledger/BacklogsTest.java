@@ -41,6 +41,14 @@ class BacklogsTest {
         assertThat(behind.describe()).singleElement().asString().contains("1800 MiB of effects to checkpoint");
     }
 
+    @Test
+    void aLeaderThatRefusesEventsForItsOwnBacklogNeedsRelief() {
+        var backlogs = new Backlogs(() -> Map.of(1, WITHIN_ITS_LIMIT, 2, new CopyBacklog(0, 0, 150 << 20, 250 << 20)), new MemoryShares(4L << 30));
+        backlogs.measure();
+
+        assertThat(IntStream.of(1, 2).filter(backlogs::holdsBack)).containsExactly(2);
+    }
+
     private static Backlogs nodeWithCopies(int count) {
         Map<Integer, CopyBacklog> copies = IntStream.rangeClosed(1, count)
                 .boxed()
