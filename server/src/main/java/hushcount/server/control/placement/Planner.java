@@ -185,7 +185,7 @@ public final class Planner {
         boolean isCalm =
                 pool.usable().size() == state.topology().roster().nodes().size();
         new SuccessorPlanner(shards, pool.cells(), mover, this::cargo)
-                .spread(shard -> isSlowToOpen(shard) && !isTooLarge(shard) && healthy(shard), isCalm);
+                .spread(this::mayChangeSuccessor, isCalm);
         return List.copyOf(shards);
     }
 
@@ -200,6 +200,16 @@ public final class Planner {
                             && !placements.get(copy.shard()).heldBy(node.id()))
                     .forEach(copy -> pool.forecast().release(node.id(), copy.size()));
         }
+    }
+
+    /** That may copy the shard's files, which is wasted just before a split, and too much for nodes that are behind already. */
+    private boolean mayChangeSuccessor(LedgerShard shard) {
+        return isSlowToOpen(shard)
+                && !isTooLarge(shard)
+                && healthy(shard)
+                && shard.placement().members().stream()
+                        .flatMap(node -> nodeReports.report(node).stream())
+                        .allMatch(report -> report.backlogs().isEmpty());
     }
 
     private boolean mayMove(LedgerShard shard) {

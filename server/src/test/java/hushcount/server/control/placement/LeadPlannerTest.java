@@ -275,6 +275,19 @@ class LeadPlannerTest {
     }
 
     @Test
+    void nodesThatAreBehindTradeNoCopies() {
+        PaperCluster cluster = new PaperCluster(6, 3);
+        cluster.leadBytes = shard -> (long) (shard.share() * 6 * MEMORY_BYTES / 4);
+        cluster.backlogs.put("n1", List.of("its counters have been behind for 20 s"));
+        cluster.settle();
+        assertThat(Set.copyOf(holders(cluster))).hasSize(2);
+
+        cluster.backlogs.clear();
+        cluster.settle();
+        assertThat(Set.copyOf(holders(cluster))).hasSizeGreaterThan(2);
+    }
+
+    @Test
     void aClusterThatIsFarTooSmallStopsSplitting() {
         PaperCluster cluster = new PaperCluster(3, 3);
         cluster.leadBytes = _ -> MEMORY_BYTES;
