@@ -43,12 +43,14 @@ final class Backlogs {
     /** Takes note of the copies' backlogs, since adding them up would cost too much for every batch. */
     void measure() {
         measured = copies.get();
-        overdueBytes = measured.values().stream().mapToLong(CopyBacklog::overdueBytes).sum();
+        overdueBytes =
+                measured.values().stream().mapToLong(CopyBacklog::overdueBytes).sum();
     }
 
     /** Whether this node is too far behind to lead that shard. Its verdicts do not show that, since it refuses what it has no time for. */
     boolean holdsBack(int shard) {
-        return checkpointsPressure() > 1 || measured.getOrDefault(shard, CopyBacklog.NONE).pressure() > 1;
+        return checkpointsPressure() > 1
+                || measured.getOrDefault(shard, CopyBacklog.NONE).pressure() > 1;
     }
 
     /** Twenty copies that are each within their own limit can be gigabytes behind together. */

@@ -184,8 +184,7 @@ public final class Planner {
         // Trades wait while nodes are away or leaving, since the leads will move again afterwards.
         boolean isCalm =
                 pool.usable().size() == state.topology().roster().nodes().size();
-        new SuccessorPlanner(shards, pool.cells(), mover, this::cargo)
-                .spread(this::mayChangeSuccessor, isCalm);
+        new SuccessorPlanner(shards, pool.cells(), mover, this::cargo).spread(this::mayChangeSuccessor, isCalm);
         return List.copyOf(shards);
     }
 
