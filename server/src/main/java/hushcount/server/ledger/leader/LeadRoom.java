@@ -15,6 +15,8 @@ import java.util.function.Supplier;
 public final class LeadRoom {
     /** An agreed hand-over that has not happened by then has failed. */
     private static final long HAND_OVER_NANOS = Duration.ofSeconds(2).toNanos();
+    /** Budgets swing with the heaps' garbage, so nodes that are all short would otherwise pass leads back and forth. */
+    private static final long REST_AFTER_RELEASE_NANOS = Duration.ofSeconds(30).toNanos();
     /** A lead is taken only with this part of its size to spare, so that it need not move on as soon as it grows. */
     private static final int GROWTH_DIVISOR = 8;
 
@@ -29,6 +31,7 @@ public final class LeadRoom {
     private final Map<Integer, HandOver> handOvers = new HashMap<>();
     private long fittedNanos;
     private long refusedNanos;
+    private long releasedNanos;
     private volatile Duration shortFor = Duration.ZERO;
 
     /** @param budgetBytes all that this node's open slots may take */
@@ -38,6 +41,7 @@ public final class LeadRoom {
         this.needs = needs;
         fittedNanos = clock.nanoTime();
         refusedNanos = fittedNanos - HAND_OVER_NANOS;
+releasedNanos = fittedNanos - REST_AFTER_RELEASE_NANOS;
     }
 
     /** To be called whenever the budget has been measured. */
@@ -87,6 +91,10 @@ public final class LeadRoom {
         return fits;
     }
 
+    synchronized boolean hasLatelyReleased() {
+        return clock.nanoTime() - releasedNanos < REST_AFTER_RELEASE_NANOS;
+    }
+
     synchronized void noteArriving(int shard) {
         handOvers.put(shard, new HandOver(true, clock.nanoTime()));
     }
@@ -95,7 +103,8 @@ public final class LeadRoom {
     synchronized boolean releaseIfShort(int shard) {
         boolean isShort = spareBytes() < 0;
         if (isShort) {
-            handOvers.put(shard, new HandOver(false, clock.nanoTime()));
+releasedNanos = clock.nanoTime();
+handOvers.put(shard, new HandOver(false, releasedNanos));
         }
         return isShort;
     }

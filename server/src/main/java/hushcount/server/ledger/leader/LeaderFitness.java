@@ -262,7 +262,7 @@ public final class LeaderFitness {
 
     private synchronized boolean accepts(int shard, Terms terms) {
         boolean accepts = isWilling(shard, terms)
-                && (!needsWarming(shard) || room.leaves(terms.leastSpareBytes, shard))
+                && hasMemoryFor(shard, terms)
                 && heirs.accepts(shard, terms.coldAfter, terms.warmsAfter);
         if (accepts) {
             room.noteArriving(shard);
@@ -273,6 +273,12 @@ public final class LeaderFitness {
             returned = new Promise(shard, 0, clock.nanoTime());
         }
         return accepts;
+    }
+
+    private boolean hasMemoryFor(int shard, Terms terms) {
+        return terms.leastSpareBytes == ANY_SHORTAGE
+                || !needsWarming(shard)
+                || (!room.hasLatelyReleased() && room.leaves(terms.leastSpareBytes, shard));
     }
 
     private boolean isWilling(int shard, Terms terms) {

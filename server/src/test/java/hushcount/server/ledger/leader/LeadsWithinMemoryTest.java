@@ -90,6 +90,18 @@ class LeadsWithinMemoryTest {
         assertThat(moves).isEqualTo(7);
     }
 
+    @Test
+    void leadsDoNotFollowBudgetsThatSwingWithTheGarbage() {
+        SHARDS.forEach(shard -> leaders.put(shard.id(), shard.placement().target().getLast()));
+
+        for (int swing = 0; swing < 10; swing++) {
+            giveRoomForLeads(swing % 2 == 0 ? 1 : 4, swing % 2 == 0 ? 4 : 1, 3);
+            run(Duration.ofSeconds(3), PlacementReconciler::shedIfShort);
+        }
+
+        assertThat(moves).isBetween(1, 2);
+    }
+
     private void giveRoomForLeads(double... leads) {
         for (int at = 0; at < leads.length; at++) {
             nodes.get(at).budgetBytes = (long) (leads[at] * SHARD_BYTES);
