@@ -563,5 +563,5 @@ These tests pinned the former first day, which had 120 paced points that never r
 | `EstimateErrorsTest.aKeyThatAFewBotsLoopIsFlagged` | It is back, as A14's expected failure. |
 | `SimulatedDay` | It keeps each repeated key's minutes, so the estimates' tests run under exact charges. Their draws and limits stay. |
 | `ParametersTest`, `SettingsTomlTest`, `ChargesTest` | They name the new default and setting. |
-| `PreferredKeysIT`, and three cases of `PreferredKeysTest` | Deleted with the choosing of preferred keys. `PricesIT` takes the first one's place. No test now reads a stored day with preferred keys through a node. |
+| `PreferredKeysIT`, and three cases of `PreferredKeysTest` | Deleted with the choosing of preferred keys. `PricesIT` takes the first one's place. `StoredFormatsIT` reads a day that 3.0.0 published with preferred keys, and goes on with it. |
 | Other tests of preferred keys | They take a fixed filter. |

@@ -1,5 +1,7 @@
 package hushcount.server.control;
 
+import hushcount.server.control.state.Invariants;
+
 import hushcount.env.Environment;
 import hushcount.server.admin.Status;
 import hushcount.server.control.ControllerLeader.Office;
@@ -140,6 +142,7 @@ final class WitnessedLog {
 
     private void append(ControllerState next, @Nullable AuditEntry action)
             throws ExecutionException, InterruptedException, TimeoutException {
+        Invariants.check(state, next);
         byte[] took = await(office.replica().propose(ControllerMachine.encode(Change.between(state, next, action))));
         ControllerState applied = office.machine().state();
         if (took[0] == 0 || applied == null) {

@@ -1,5 +1,7 @@
 package hushcount.server.control;
 
+import hushcount.server.control.state.Invariants;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.formats.Json;
@@ -148,6 +150,7 @@ public final class PaperCluster {
 
     /** Takes the next state as a follower would, through the log's encoding. */
     public void commit(ControllerState next) {
+        Invariants.check(state, next);
         Change change = Json.read(Json.write(Change.between(state, next, null)), Change.class);
         state = change.applyTo(state).orElseThrow();
         assertThat(state).isEqualTo(next);

@@ -27,6 +27,9 @@ final class Streams {
     }
 
     void advance(Cursor from, Cursor next, @Nullable Cursor child) {
+        if (next.shard() != from.shard() || !(next.equals(from) || from.mayLeadTo(next))) {
+            throw new IllegalStateException("a ledger's stream cannot go from " + from + " to " + next);
+        }
         unsealed.remove(from);
         position = null;
         (next.sealedMinute() < openMinute ? unsealed : sealed).add(next);

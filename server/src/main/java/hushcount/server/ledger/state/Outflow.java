@@ -49,6 +49,10 @@ public final class Outflow implements RowSink {
      * @param child the shard that the last seal splits off, or 0
      */
     public void advance(Standing before, Standing after, int child, OptionalLong tag) {
+        if (before.openMinute() != end.openMinute()) {
+            throw new IllegalStateException("the ledger judges " + Minutes.format(before.openMinute())
+                    + ", but its rows go to " + Minutes.format(end.openMinute()));
+        }
         // A seal may end a day, whose rules the later standing lacks.
         rules = before.rules();
         if (after.openMinute() == before.openMinute()) {

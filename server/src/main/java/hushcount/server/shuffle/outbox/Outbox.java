@@ -168,6 +168,9 @@ public final class Outbox implements AutoCloseable {
     /** Also fails once a reader has found damage, so that the replica starts again and makes or fetches the file anew. */
     public synchronized void append(Chunk chunk) throws IOException {
         throwIfDamaged();
+        if (!chunk.header().from().equals(end())) {
+            throw new IllegalStateException("a chunk from " + chunk.header().from() + " does not follow " + end());
+        }
         byte[] head = ChunkSegment.headOf(chunk);
         int length = head.length + chunk.body().length;
         NavigableMap<Long, ChunkSegment> segments = chain.segments();

@@ -52,6 +52,14 @@ class OutboxTest {
     }
 
     @Test
+    void aChunkThatDoesNotContinueTheChainIsRefused() throws IOException {
+        Cursor end = append(NOON);
+        Chunk again = new RowSums().cut(START, GENESIS.counterShards(), NOON, 0).getFirst();
+        assertThatThrownBy(() -> outbox.append(again)).hasMessageContaining("does not follow");
+        assertThat(outbox.end()).isEqualTo(end);
+    }
+
+    @Test
     void tellsAReaderWhoIsAheadFromOneWithAnotherHistory() throws IOException {
         Cursor first = append(NOON - 1);
         Cursor end = append(NOON);
