@@ -40,7 +40,7 @@ public final class Planner {
     private static final double LEAST_BYTES_TO_CUT_BY_SIZE = 16 << 20;
 
     /** A shard of this many times the size limit splits without waiting for its turn. */
-    private static final double OVERSIZE = 2;
+    private static final double OVERSIZE = 1.5;
     /** A checkpoint can take a shard that has passed the limit back to this part of it. */
     private static final double NEARLY_TOO_LARGE = 0.85;
 
@@ -72,7 +72,8 @@ public final class Planner {
         this.allSizes = pool.forShards().stream()
                 .mapToDouble(node -> sizes.of(node.id()))
                 .sum();
-        this.splits = new SplitPace(state.topology().ledgers(), nodeReports);
+        this.splits = new SplitPace(
+                state.topology().ledgers(), nodeReports, state.progress().nextMinute());
         this.nextLedgerId = state.policy().nextLedgerId();
     }
 
@@ -184,7 +185,7 @@ public final class Planner {
         boolean isCalm =
                 pool.usable().size() == state.topology().roster().nodes().size();
         new SuccessorPlanner(shards, pool.cells(), mover, this::cargo)
-                .spread(shard -> isSlowToOpen(shard) && healthy(shard), isCalm);
+                .spread(shard -> isSlowToOpen(shard) && !isTooLarge(shard) && healthy(shard), isCalm);
         return List.copyOf(shards);
     }
 
