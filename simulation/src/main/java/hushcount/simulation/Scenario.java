@@ -60,10 +60,10 @@ public record Scenario(
         return small(seed, List.of(3, 3, 3, 3, 4, 4, 5, 6), SETTINGS, "");
     }
 
-    /** The same with next to no noise. Only then do so few listeners get estimates that are not null. */
+    /** The same with next to no noise. Only then do so few listeners get estimates that are not null. Nodes allow it only on a test clock. */
     public static Scenario exact(long seed) {
         return small(
-                seed, List.of(3, 4, 5), List.of("[privacy]\nepsilon = 1e7\n[caps]\npoints = 12\nper_key = 2\n"), "");
+                seed, List.of(3, 4, 5), List.of("[privacy]\nepsilon = 1e7\n[caps]\npoints = 12\nper_key = 2\n"), "", true);
     }
 
     /** The same with two or three cells. In some, each node is a head of its cell. */
@@ -102,8 +102,13 @@ public record Scenario(
     }
 
     private static Scenario small(long seed, List<Integer> sizes, List<String> settings, String moreSettings) {
+        return small(seed, sizes, settings, moreSettings, false);
+    }
+
+    private static Scenario small(
+            long seed, List<Integer> sizes, List<String> settings, String moreSettings, boolean needsTestClock) {
         SplittableRandom random = new SplittableRandom(seed);
-        boolean testClock = random.nextInt(3) > 0;
+        boolean testClock = random.nextInt(3) > 0 || needsTestClock;
         int nodes = World.pick(random, sizes);
         List<Fault> faults = Stream.generate(() -> World.pick(random, FAULTS))
                 .limit(random.nextInt(2, 6))

@@ -1,7 +1,5 @@
 package hushcount.server.control;
 
-import hushcount.server.control.state.Invariants;
-
 import hushcount.env.Environment;
 import hushcount.server.admin.Status;
 import hushcount.server.control.ControllerLeader.Office;
@@ -13,6 +11,7 @@ import hushcount.server.control.state.Change;
 import hushcount.server.control.state.ControllerMachine;
 import hushcount.server.control.state.ControllerState;
 import hushcount.server.control.state.ControllerState.AuditEntry;
+import hushcount.server.control.state.Invariants;
 import hushcount.server.control.status.Diagnosis;
 import hushcount.server.control.witness.Witness.Adopt;
 import hushcount.server.view.Placement;

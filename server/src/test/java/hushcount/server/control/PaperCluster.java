@@ -1,7 +1,5 @@
 package hushcount.server.control;
 
-import hushcount.server.control.state.Invariants;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.formats.Json;
@@ -27,6 +25,7 @@ import hushcount.server.control.reports.NodeReports;
 import hushcount.server.control.reports.Silence;
 import hushcount.server.control.state.Change;
 import hushcount.server.control.state.ControllerState;
+import hushcount.server.control.state.Invariants;
 import hushcount.server.identity.Genesis;
 import hushcount.server.identity.NodeAddress;
 import hushcount.server.identity.Role;

@@ -13,7 +13,7 @@ import hushcount.server.view.LedgerShard;
 import hushcount.server.view.Progress;
 import hushcount.server.view.Publication;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.Collections;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -37,7 +37,8 @@ class InvariantsTest {
     void aReleaseNeedsAnAgreementAndNoHold() {
         var next = new Publication(FIRST_MINUTE + 1, List.of(7L));
         assertRefused(publishing(next), "what was agreed");
-        cluster.commit(cluster.state.with(cluster.state.progress().withAgreed(next).with(Progress.Hold.FAILED_AUDIT)));
+        cluster.commit(
+                cluster.state.with(cluster.state.progress().withAgreed(next).with(Progress.Hold.FAILED_AUDIT)));
         assertRefused(publishing(next), "halted");
     }
 
@@ -53,7 +54,7 @@ class InvariantsTest {
     @Test
     void theLedgersLeaveNoGapAndDoNotOverlap() {
         List<LedgerShard> all = cluster.state.topology().ledgers();
-        List<LedgerShard> twice = Stream.concat(all.stream(), all.stream()).toList();
+        List<LedgerShard> twice = Collections.nCopies(2, all).stream().flatMap(List::stream).toList();
         for (List<LedgerShard> wrong : List.of(all.subList(0, 2), all.subList(1, 3), twice)) {
             assertRefused(cluster.state.with(cluster.state.topology().withLedgers(wrong)), "exactly one ledger");
         }
