@@ -63,7 +63,11 @@ public record Scenario(
     /** The same with next to no noise. Only then do so few listeners get estimates that are not null. Nodes allow it only on a test clock. */
     public static Scenario exact(long seed) {
         return small(
-                seed, List.of(3, 4, 5), List.of("[privacy]\nepsilon = 1e7\n[caps]\npoints = 12\nper_key = 2\n"), "", true);
+                seed,
+                List.of(3, 4, 5),
+                List.of("[privacy]\nepsilon = 1e7\n[caps]\npoints = 12\nper_key = 2\n"),
+                "",
+                true);
     }
 
     /** The same with two or three cells. In some, each node is a head of its cell. */

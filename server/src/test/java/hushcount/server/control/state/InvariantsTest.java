@@ -12,8 +12,8 @@ import hushcount.server.view.Day;
 import hushcount.server.view.LedgerShard;
 import hushcount.server.view.Progress;
 import hushcount.server.view.Publication;
-import java.util.List;
 import java.util.Collections;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -54,7 +54,8 @@ class InvariantsTest {
     @Test
     void theLedgersLeaveNoGapAndDoNotOverlap() {
         List<LedgerShard> all = cluster.state.topology().ledgers();
-        List<LedgerShard> twice = Collections.nCopies(2, all).stream().flatMap(List::stream).toList();
+        List<LedgerShard> twice =
+                Collections.nCopies(2, all).stream().flatMap(List::stream).toList();
         for (List<LedgerShard> wrong : List.of(all.subList(0, 2), all.subList(1, 3), twice)) {
             assertRefused(cluster.state.with(cluster.state.topology().withLedgers(wrong)), "exactly one ledger");
         }
