@@ -36,11 +36,9 @@ record DayView(DayFolder folder, DayLayout layout, List<Piece> pending, long pen
                 + layout.longestTail(range, 0, limits);
         Slot slot = image == null
                 ? Slot.empty(layout.calibration(), range, expectedIds)
-                : Slot.read(layout.calibration(), range, image.file().bodyBytes(), sourceOf(image));
-        try (var replayer = new Replayer(slot, files.tailBytes() + pendingBytesOf(files))) {
-            if (layout.hasMemoryToSpare()) {
-                slot.growInHugePages();
-            }
+                : Slot.read(layout.calibration(), range, image.file().bodyBytes(), sourceOf(image), layout.hasMemoryToSpare());
+try (var replayer = new Replayer(slot, files.tailBytes() + pendingBytesOf(files))) {
+            
             readTail(files, range, pending, true, replayer::add);
             replayer.finish();
             return slot;

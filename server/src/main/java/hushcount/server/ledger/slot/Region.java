@@ -19,7 +19,7 @@ final class Region implements AutoCloseable {
     static final int IMAGE_OFFSET = HeadLayout.MOST_HEAD_BYTES;
 
     /** More than a slot grows by between two checkpoints, since moving it costs a copy and fresh pages. */
-    private static final int RESERVED_GROWTH = 5;
+    private static final int RESERVED_GROWTH = 10;
 
     private static final int LEAST_RESERVE_BYTES = 1 << 16;
 
@@ -46,6 +46,10 @@ final class Region implements AutoCloseable {
     private HugePages pages;
     private long start;
     private long usedBytes;
+    /** Up to here, every page has been written to. */
+    private long writtenBytes;
+
+    private final boolean hasMemoryToSpare;
     private boolean growsInHugePages;
     /** Of the largest table, the index included. */
     private int largestBits;
@@ -53,19 +57,25 @@ final class Region implements AutoCloseable {
     private long safeBytes;
 
     /** Takes over pages that hold such an image, or its records and filter, with zeros before and after. */
-    Region(HugePages pages, HeadLayout layout, ImageTrailer image) {
+    Region(HugePages pages, HeadLayout layout, ImageTrailer image, boolean hasMemoryToSpare) {
+        this.hasMemoryToSpare = hasMemoryToSpare;
         this.pages = pages;
         this.layout = layout;
         start = pages.memory().address();
         filter = new IdFilter(image.filter(), start + IMAGE_OFFSET + image.filterOffset());
         usedBytes = IMAGE_OFFSET + image.imageBytes();
-        salt = image.salt();
+        writtenBytes = RawMemory.roundUp(usedBytes, PAGE_BYTES);
+salt = image.salt();
         largestBits = Math.max(PlayTable.SECOND_SIZE_BITS, image.largestSizeBits());
     }
 
-    /** For an image of that size. Only the part that is sure to be used gets huge pages. */
-    static HugePages reserve(long imageBytes) {
-        return new HugePages(RESERVED_GROWTH * imageBytes + LEAST_RESERVE_BYTES, IMAGE_OFFSET + imageBytes);
+    /** For an image of that size. Unless memory is to spare, only the part that is sure to be used gets huge pages. */
+    static HugePages reserve(long imageBytes, boolean hasMemoryToSpare) {
+        var pages = new HugePages(RESERVED_GROWTH * imageBytes + LEAST_RESERVE_BYTES, IMAGE_OFFSET + imageBytes);
+        if (hasMemoryToSpare && imageBytes >= LARGE_BYTES) {
+            pages.preferHugePages();
+        }
+        return pages;
     }
 
     long start() {
@@ -106,19 +116,14 @@ final class Region implements AutoCloseable {
         safeBytes = pages.memory().byteSize() - mostOfEffect;
     }
 
-    /** Does nothing for a small region. */
-    void growInHugePages() {
-        if (usedBytes >= LARGE_BYTES) {
-            growsInHugePages = true;
-            pages.preferHugePages();
-        }
-    }
+    
 
     /** Makes sure that so much can be allocated. The region may move. */
     void makeRoom(long bytes) {
         if (usedBytes + bytes > pages.memory().byteSize()) {
             HugePages larger = new HugePages(RESERVED_GROWTH * usedBytes + bytes, usedBytes);
-            long distance = larger.memory().address() - start;
+            if (growsInHugePages) { larger.preferHugePages(); }
+long distance = larger.memory().address() - start;
             RawMemory.copy(start, start + distance, usedBytes);
             pages.close();
             pages = larger;
@@ -131,7 +136,19 @@ final class Region implements AutoCloseable {
     /** The address of so many zeros, a multiple of 8. The caller has made room. */
     long allocate(long bytes) {
         usedBytes += bytes;
-        return start + usedBytes - bytes;
+        if (usedBytes > writtenBytes) { writeToNewPages(); }
+return start + usedBytes - bytes;
+    }
+
+    /** If a page is read first, the system lends its page of zeros, and interrupts the other processors to take that back. */
+    private void writeToNewPages() {
+        if (hasMemoryToSpare && !growsInHugePages && usedBytes >= LARGE_BYTES) {
+            growsInHugePages = true;
+            pages.preferHugePages();
+        }
+        for (; writtenBytes < usedBytes; writtenBytes += PAGE_BYTES) {
+            RawMemory.putByte(start + writtenBytes, 0);
+        }
     }
 
     /** The same for an empty table of {@link Cells}. */

@@ -32,11 +32,15 @@ public final class Slot implements AutoCloseable {
                 emptyRegion(new HeadLayout(calibration.parameters()), IdFilter.Size.of(calibration, expectedIds)));
     }
 
-    /** Opens an image of the same day, or the part of it that lies in the range. */
-    public static Slot read(Calibration calibration, HashRange range, long imageBytes, ImageSource from)
+    /**
+     * Opens an image of the same day, or the part of it that lies in the range.
+     *
+     * @param hasMemoryToSpare whether a large slot may grow in huge pages, which save time and waste a megabyte on average
+     */
+    public static Slot read(Calibration calibration, HashRange range, long imageBytes, ImageSource from, boolean hasMemoryToSpare)
             throws IOException {
         var layout = new HeadLayout(calibration.parameters());
-        HugePages pages = Region.reserve(imageBytes);
+        HugePages pages = Region.reserve(imageBytes, hasMemoryToSpare);
         try {
             MemorySegment image = pages.memory().asSlice(Region.IMAGE_OFFSET, imageBytes);
             from.fill(image);
@@ -52,7 +56,7 @@ public final class Slot implements AutoCloseable {
                     pages = copyOf(trailer, first, filter);
                 }
             }
-            return new Slot(range, indexed(pages, layout, trailer));
+            return new Slot(range, indexed(pages, layout, trailer, hasMemoryToSpare));
         } catch (IOException | RuntimeException e) {
             pages.close();
             throw e;
@@ -60,7 +64,7 @@ public final class Slot implements AutoCloseable {
     }
 
     private static HugePages copyOf(ImageTrailer part, long records, long filter) {
-        HugePages pages = Region.reserve(part.imageBytes());
+        HugePages pages = Region.reserve(part.imageBytes(), false);
         long image = pages.memory().address() + Region.IMAGE_OFFSET;
         RawMemory.copy(records, image, part.recordBytes());
         RawMemory.copy(filter, image + part.filterOffset(), part.filter().bytes());
@@ -69,11 +73,10 @@ public final class Slot implements AutoCloseable {
 
     private static Region emptyRegion(HeadLayout layout, IdFilter.Size filter) {
         ImageTrailer trailer = ImageTrailer.withoutListeners(layout.keys, filter);
-        return indexed(Region.reserve(trailer.imageBytes()), layout, trailer);
+        return indexed(Region.reserve(trailer.imageBytes(), false), layout, trailer, false);
     }
 
-    private static Region indexed(HugePages pages, HeadLayout layout, ImageTrailer trailer) {
-        var region = new Region(pages, layout, trailer);
+    private static Region indexed(HugePages pages, HeadLayout layout, ImageTrailer trailer, boolean hasMemoryToSpare) { var region = new Region(pages, layout, trailer, hasMemoryToSpare);
         Listeners.beginIndex(region, trailer.listeners());
         var records = new Records(layout, region.start() + Region.IMAGE_OFFSET, trailer.recordBytes());
         for (; records.hasMore(); records.skip()) {
@@ -108,10 +111,7 @@ public final class Slot implements AutoCloseable {
         }
     }
 
-    /** Huge pages cost less time than small ones, and waste a megabyte on average. */
-    public void growInHugePages() {
-        region().growInHugePages();
-    }
+    
 
     /** Frees all but the filter, once the day takes no more events. Replaying then only adds ids. */
     public void keepOnlyIds() {

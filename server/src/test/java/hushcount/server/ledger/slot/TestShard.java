@@ -180,7 +180,7 @@ final class TestShard implements AutoCloseable {
         Stored last = stored.getOrDefault(range, Stored.NOTHING);
         Slot slot = last.image.length == 0
                 ? Slot.empty(calibration, range, ID_CAPACITY)
-                : Slot.read(calibration, range, last.image.length, last);
+                : Slot.read(calibration, range, last.image.length, last, true);
         slot.replay(tailOf(last));
         return slot;
     }
