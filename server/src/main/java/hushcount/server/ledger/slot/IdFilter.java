@@ -15,6 +15,9 @@ import java.util.Arrays;
  * node that is already short of time.
  */
 final class IdFilter {
+/** That {@link #list} adds. */
+static final int MOST_LINES = 3;
+
 
     /** A full filter takes about 2 in 1,000 new ids for known ones. It is half of a heavy listener's memory. */
     private static final int BITS_UNDER_LARGE_CAPS = 14;
@@ -22,7 +25,10 @@ final class IdFilter {
     private static final int AMPLE_BITS = 20;
     /** The first layer takes this part more than its capacity. That costs a few reads, which is less than more memory would. */
     private static final int GRACE_DIVISOR = 8;
-    /** The second layer has this part of the first one's lines, and each later one twice those of the one before. */
+    /**
+     * Under large caps the second layer has this part of the first one's lines. Under small ones, where the filter is a small part of
+     * the memory, it has as many. Each later layer has twice those of the one before.
+     */
     private static final int SECOND_LAYER_DIVISOR = 4;
 
     private static final int LINE_BITS = RawMemory.LINE_BYTES * Byte.SIZE;
@@ -54,7 +60,8 @@ final class IdFilter {
     private long[] layers;
 
     private final int lines;
-    private long start;
+    private int secondLines;
+private long start;
     private long lastStart;
     private int lastLines;
 
@@ -80,7 +87,8 @@ final class IdFilter {
 
     /** Takes another layer from the region that holds this filter, which may move. */
     void addLayer(Region region) {
-        int layer = layers.length;
+        secondLines = region.layout.precisions[0].hasHeavyListeners() ? Math.ceilDiv(lines, SECOND_LAYER_DIVISOR) : lines;
+int layer = layers.length;
         long bytes = (linesOf(layer) + 1L) * RawMemory.LINE_BYTES;
         region.makeRoom(bytes);
         layers = Arrays.copyOf(layers, layer + 1);
@@ -111,11 +119,13 @@ final class IdFilter {
         lastLines = linesOf(layers.length - 1);
     }
 
-    /** Lists the id's lines in the first and the last layer. */
+    /** Lists the id's lines in the first layer and the last two, which are the largest. */
     void list(long hash, Lines wanted) {
         wanted.add(line(start, lines, hash));
         if (lastStart != start) {
             wanted.add(line(lastStart, lastLines, hash));
+int beforeLast = layers.length - 2;
+wanted.add(line(layers[beforeLast], linesOf(beforeLast), hash));
         }
     }
 
@@ -154,7 +164,7 @@ final class IdFilter {
     }
 
     private int linesOf(int layer) {
-        return layer == 0 ? lines : Math.ceilDiv(lines, SECOND_LAYER_DIVISOR) << (layer - 1);
+        return layer == 0 ? lines : secondLines << (layer - 1);
     }
 
     private static void setTwo(long line, int word, long bits) {

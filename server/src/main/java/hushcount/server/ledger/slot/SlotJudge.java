@@ -63,7 +63,7 @@ public final class SlotJudge {
 
     /** Gives {@link Slot#mayHaveId} for each event of a block. */
     public static void screen(Slot[] slotOfEvent, EventColumns events, boolean[] mayHaveId) {
-        Lines lines = new Lines(2 * events.size());
+        Lines lines = new Lines(IdFilter.MOST_LINES * events.size());
         long[] hashes = new long[events.size()];
         for (int event = 0; event < hashes.length; event++) {
             hashes[event] = IdFilter.hash(events.listenerHashes[event], events.fingerprints[event]);
