@@ -14,14 +14,15 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One day's slots that are in memory or on their way there. They do not overlap, and may leave gaps. */
 final class DaySlots {
 
-    /** Replaying an effect costs several times as much alone as among so many bytes of the same slot's. */
-    private static final int BYTES_A_REPLAY = 250 << 10;
+    
 
     /** A range of listeners and its slot. */
     static final class Held {
@@ -36,7 +37,10 @@ final class DaySlots {
         /** The opening thread reads this, to skip work that nobody wants any more. */
         volatile boolean isGone;
 
-        Held(SlotInfo info, @Nullable Slot slot) {
+        /** The effects that its slot has yet to replay. */
+private @Nullable ByteWriter unreplayed;
+
+Held(SlotInfo info, @Nullable Slot slot) {
             this.info = info;
             this.slot = slot;
         }
@@ -50,7 +54,26 @@ final class DaySlots {
             return ownBytes() * (slot != null && opening ? 2 : 1);
         }
 
-        private long ownBytes() {
+        private void replayLater(Effects effects, int effect, int bytesAReplay) {
+            if (unreplayed == null) {
+                unreplayed = new ByteWriter();
+            }
+            int bytes = effects.next(effect) - effect;
+            if (unreplayed.size() + bytes > bytesAReplay) {
+                replayWaiting();
+            }
+            int at = unreplayed.reserve(bytes);
+            effects.copy(effect, unreplayed.array(), at);
+        }
+
+        private void replayWaiting() {
+            if (unreplayed != null) {
+                Objects.requireNonNull(slot).replay(Effects.in(unreplayed));
+                unreplayed.clear();
+            }
+        }
+
+private long ownBytes() {
             return slot == null ? info.bytesWhenOpen() : slot.bytes();
         }
     }
@@ -70,8 +93,10 @@ final class DaySlots {
     private Slot[] open = {};
     /** For a hash in a gap it gives some other slot, which skips such effects. */
     private RangeIndex ranges = new RangeIndex(List.of(HashRange.ALL));
-    /** For each open slot, the effects that it has yet to replay. It is empty while none has any. */
-    private ByteWriter[] unreplayed = {};
+    /** What holds each open slot. */
+private Held[] holders = {};
+
+private boolean hasUnreplayed;
 
     DaySlots(int day) {
         this.day = day;
@@ -141,48 +166,29 @@ final class DaySlots {
         }
     }
 
-    /** Sorts effects out to the slots that are open. Each replays its own once it has many, or before it is next asked. */
-    void replay(Effects effects) {
-        if (unreplayed.length < open.length) {
-            unreplayed = new ByteWriter[open.length];
-            Arrays.setAll(unreplayed, _ -> new ByteWriter());
-        }
+    /** Sorts effects out to the slots that are open. Each replays its own once it has so many bytes, or before it is next asked. */
+    void replay(Effects effects, int bytesAReplay) {
+        hasUnreplayed = true;
         for (int effect = effects.offset(); effect < effects.end() && open.length > 0; effect = effects.next(effect)) {
-            int number = ranges.numberOf(effects.listenerHash(effect));
-            int at = unreplayed[number].reserve(effects.next(effect) - effect);
-            effects.copy(effect, unreplayed[number].array(), at);
-            if (at >= BYTES_A_REPLAY) {
-                replayInto(number);
-            }
+            holders[ranges.numberOf(effects.listenerHash(effect))].replayLater(effects, effect, bytesAReplay);
         }
     }
 
     private void finishReplays() {
-        if (unreplayed.length > 0) {
-            for (int number = 0; number < open.length; number++) {
-                replayInto(number);
+        if (hasUnreplayed) {
+            for (Held one : holders) {
+                one.replayWaiting();
+                one.unreplayed = null;
             }
-            unreplayed = new ByteWriter[0];
+            hasUnreplayed = false;
         }
-    }
-
-    private void replayInto(int number) {
-        ByteWriter own = unreplayed[number];
-        open[number].replay(Effects.in(own));
-        own.clear();
     }
 
     private void index() {
-        finishReplays();
-        List<Slot> slots = new ArrayList<>();
-        for (Held one : all()) {
-            if (one.slot != null) {
-                slots.add(one.slot);
-            }
-        }
-        open = slots.toArray(Slot[]::new);
+        holders = all().stream().filter(one -> one.slot != null).toArray(Held[]::new);
+        open = Stream.of(holders).map(one -> Objects.requireNonNull(one.slot)).toArray(Slot[]::new);
         if (open.length > 0) {
-            ranges = new RangeIndex(slots.stream().map(Slot::range).toList());
+            ranges = new RangeIndex(Stream.of(open).map(Slot::range).toList());
         }
     }
 }

@@ -96,7 +96,7 @@ public final class Judging {
         if (epoch == null) {
             for (JudgedEntry.DayPart part : entry.days()) {
                 if (!part.isErased()) {
-                    slots.replay(part.day(), part.effects());
+                    slots.replay(part.day(), part.effects(), limits.replayBytes());
                     recent.add(position, part.day(), part.effects(), new IdIndex(), 0);
                 }
             }

@@ -6,8 +6,10 @@ package hushcount.server.ledger.protocol;
  * @param entryBytes an entry is proposed once it has reached this size, so it can be larger by one event
  * @param proposedBytes no further entry is proposed while so much waits to be committed
  * @param idsInLookUp the ids that one thread looks up on disk; a pass with more uses several threads
+ * @param replayBytes a warm follower collects so much of a slot's effects before it replays them. An effect costs several times as
+ *     much alone, but a takeover waits for all that are collected.
  */
-public record Limits(int entryBytes, int proposedBytes, int idsInLookUp) {
+public record Limits(int entryBytes, int proposedBytes, int idsInLookUp, int replayBytes) {
     /** A replica takes entries of up to 4 MiB, and refuses them once 16 MiB wait. */
-    public static final Limits DEFAULT = new Limits(2 << 20, 8 << 20, 64);
+    public static final Limits DEFAULT = new Limits(2 << 20, 8 << 20, 64, 256 << 10);
 }

@@ -108,10 +108,10 @@ final class OpenSlots {
     }
 
     /** For effects that another copy has judged. */
-    void replay(int day, Effects effects) {
+    void replay(int day, Effects effects, int bytesAReplay) {
         DaySlots slots = days.get(day);
         if (slots != null) {
-            slots.replay(effects);
+            slots.replay(effects, bytesAReplay);
         }
     }
 
