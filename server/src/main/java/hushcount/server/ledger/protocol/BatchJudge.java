@@ -36,8 +36,7 @@ final class BatchJudge {
             CompiledDayRules keys,
             RollupKeys rollups,
             FieldHasher fields,
-            SlotJudge judge,
-            int effectSize) {}
+            SlotJudge judge) {}
 
     /** A day whose ids are remembered, and the slot that each event of the block has in it. */
     private static final class Kept {
@@ -131,15 +130,14 @@ final class BatchJudge {
         books.removeIf(book -> !now.rules().contains(book.rules));
         for (DayRules rules : now.rules()) {
             if (bookOf(rules.day()) == null) {
-                int effectSize = EffectLayout.of(rules.calibration()).usualSize();
+                
                 FieldHasher fields = new FieldHasher(rules.calibration().parameters(), salt);
                 books.add(new Book(
                         rules,
                         new CompiledDayRules(rules),
                         new RollupKeys(rules, keys, host.catalogues(), CAPACITY),
                         fields,
-                        new SlotJudge(rules.calibration()),
-                        effectSize));
+                        new SlotJudge(rules.calibration())));
             }
         }
         for (Book book : books) {
@@ -228,7 +226,7 @@ final class BatchJudge {
 
     private Verdict charge(
             int event, Slot slot, Book book, int minute, boolean wasTallied, boolean isResend, Draft draft) {
-        Draft.Day into = draft.partFor(minute, book.effectSize);
+        Draft.Day into = draft.partFor(minute);
         int minuteOfDay = Minutes.ofDay(minute);
         part = into;
         rows.turnTo(event);

@@ -11,8 +11,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The entry that a leader is filling as it judges. */
 final class Draft {
-    /** About what fills an entry. */
-    private static final int MOST_EXPECTED_EVENTS = 1 << 15;
+    /** One day's bytes. An epoch keeps those of the open day for its next draft, so they are neither cleared nor collected. */
+    record Buffers(ByteWriter effects, ByteWriter rows) {
+        Buffers() {
+            this(new ByteWriter(), new ByteWriter());
+        }
+    }
 
     /** What the events add to one day. */
     final class Day {
@@ -24,13 +28,11 @@ final class Draft {
         private final IdIndex index = new IdIndex();
         private long bytesAhead;
 
-        private Day(int day, int effectBytes) {
+        private Day(int day, Buffers buffers) {
             this.day = day;
-
-            int events = day == Minutes.day(openMinute) ? expectedEvents : 0;
-            effects = new ByteWriter(events * effectBytes);
-            // A row is usually shorter than its effect.
-            rows = new Rows.Writer(events * effectBytes);
+            effects = buffers.effects;
+            effects.clear();
+            rows = new Rows.Writer(buffers.rows);
         }
 
         void addRow(int minute, byte[] key, int offset, int length) {
@@ -51,43 +53,42 @@ final class Draft {
 
     private final Advance advance;
     private final int openMinute;
+private final Buffers ofOpenDay;
     private final List<Stamp> stamps = new ArrayList<>();
     private final List<Day> days = new ArrayList<>();
     private long roomAhead;
     private int rowBytes;
-    private int expectedEvents;
+    
     /** Nearly every event asks for the same part as the one before. */
     private @Nullable Day lastPart;
     /** Those of the other parts. */
     private int otherEffectBytes;
 
-    Draft(Position position, Advance advance, int openMinute, long roomAhead) {
+    Draft(Position position, Advance advance, int openMinute, long roomAhead, Buffers ofOpenDay) {
+this.ofOpenDay = ofOpenDay;
         this.position = position;
         this.advance = advance;
         this.openMinute = openMinute;
         this.roomAhead = roomAhead;
     }
 
-    /** Sizes the buffers that are yet to be made, so that they need not grow. */
-    void expect(int events) {
-        expectedEvents = Math.min(events, MOST_EXPECTED_EVENTS);
-    }
+    
 
     void add(Stamp stamp) {
         stamps.add(stamp);
     }
 
     /** The part for a minute's day, which is made if there is none. */
-    Day partFor(int minute, int usualEffectBytes) {
+    Day partFor(int minute) {
         return lastPart != null && lastPart.day == Minutes.day(minute)
                 ? lastPart
-                : turnTo(Minutes.day(minute), usualEffectBytes);
+                : turnTo(Minutes.day(minute));
     }
 
-    private Day turnTo(int day, int usualEffectBytes) {
+    private Day turnTo(int day) {
         Day part = find(day);
         if (part == null) {
-            part = new Day(day, usualEffectBytes);
+            part = new Day(day, day == Minutes.day(openMinute) ? ofOpenDay : new Buffers());
             days.add(part);
         }
         lastPart = part;
@@ -110,17 +111,19 @@ final class Draft {
         return rowBytes + otherEffectBytes + (lastPart == null ? 0 : lastPart.effects.size());
     }
 
-    /** Ends the draft, and leaves its effects where later look-ups and openings find them. */
-    JudgedEntry finish(Recent recent) {
+    /** Returns the encoded entry, and leaves its effects where later look-ups and openings find them. The buffers are then free. */
+    byte[] finish(Recent recent) {
         days.removeIf(part -> part.effects.size() == 0);
-        days.forEach(part -> recent.add(position, part.day, part.effects(), part.index, part.bytesAhead));
-        return new JudgedEntry(
-                position,
-                advance,
-                stamps,
-                days.stream()
-                        .map(part -> new JudgedEntry.DayPart(part.day, part.rows.view(), part.effects()))
-                        .toList());
+        List<JudgedEntry.DayPart> parts = days.stream()
+                .map(part -> new JudgedEntry.DayPart(part.day, part.rows.view(), part.effects()))
+                .toList();
+        byte[] entry = new JudgedEntry(position, advance, stamps, parts).encode();
+        List<JudgedEntry.DayPart> encoded = JudgedEntry.decode(entry).days();
+        for (int at = 0; at < days.size(); at++) {
+            Day part = days.get(at);
+            recent.add(position, part.day, encoded.get(at).effects(), part.index, part.bytesAhead);
+        }
+        return entry;
     }
 
     private @Nullable Day find(int day) {

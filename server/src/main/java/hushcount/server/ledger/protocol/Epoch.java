@@ -29,7 +29,8 @@ final class Epoch {
     private final Deque<Encoded> heldBack = new ArrayDeque<>();
     private final Deque<Answer> answers = new ArrayDeque<>();
 
-    private Standing standing;
+    private final Draft.Buffers buffers = new Draft.Buffers();
+private Standing standing;
     private Position last;
     private @Nullable Draft draft;
 
@@ -56,7 +57,7 @@ final class Epoch {
         flush();
         standing = advance.from(standing);
         last = last.next();
-        draft = new Draft(last, advance, standing.openMinute(), recent.roomAhead());
+        draft = new Draft(last, advance, standing.openMinute(), recent.roomAhead(), buffers);
         return draft;
     }
 
@@ -80,7 +81,7 @@ final class Epoch {
     /** Proposes the draft, if there is one. */
     void flush() {
         if (draft != null) {
-            heldBack.add(new Encoded(draft.position, draft.finish(recent).encode()));
+            heldBack.add(new Encoded(draft.position, draft.finish(recent)));
             draft = null;
             proposeWhatFits();
         }

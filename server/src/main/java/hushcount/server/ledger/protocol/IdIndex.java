@@ -7,7 +7,7 @@ final class IdIndex {
     private static final int FEWEST_CELLS = 64;
     private static final long SPREAD = 0x9e3779b97f4a7c15L;
 
-    /** An effect's place plus one, or 0. At most half are taken. */
+    /** An effect's distance from the first plus one, or 0. At most half are taken. */
     private int[] cells = {};
 
     private int indexedBytes;
@@ -21,14 +21,14 @@ final class IdIndex {
         return mark != Effects.NO_MARK && Effects.isCounted(mark);
     }
 
-    /** @param effects those of the last call, and maybe more after them */
+    /** @param effects those of the last call or a copy of them, and maybe more after them */
     int markOf(Effects effects, long listenerHash, int listenerTag, long id) {
         if (indexedBytes < effects.length() || cells.length == 0) {
             catchUp(effects);
         }
         int mark = Effects.NO_MARK;
         for (int cell = home(listenerHash, id); cells[cell] != 0; cell = (cell + 1) & (cells.length - 1)) {
-            int effect = cells[cell] - 1;
+            int effect = effects.offset() + cells[cell] - 1;
             if (effects.id(effect) == id
                     && effects.listenerHash(effect) == listenerHash
                     && effects.listenerTag(effect) == listenerTag) {
@@ -48,7 +48,7 @@ final class IdIndex {
             while (cells[cell] != 0) {
                 cell = (cell + 1) & (cells.length - 1);
             }
-            cells[cell] = effect + 1;
+            cells[cell] = effect - effects.offset() + 1;
         }
         indexedBytes = effects.length();
     }

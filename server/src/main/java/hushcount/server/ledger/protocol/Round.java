@@ -53,7 +53,7 @@ final class Round {
 
     void judge(Pass ready, BatchJudge judge, Epoch epoch) {
         overlap(ready.range, epoch.standing().range()).ifPresent(range -> {
-            epoch.draft().expect(events);
+            
             for (Admitted one : batches) {
                 judge.judge(one.batch, one.firstEvent, ready, range, epoch, one.verdicts);
             }

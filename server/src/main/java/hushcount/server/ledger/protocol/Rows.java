@@ -46,12 +46,10 @@ public record Rows(byte[] bytes, int offset, int length) {
         private int lastMinute = -1;
 
         public Writer() {
-            this(0);
+            this(new ByteWriter());
         }
 
-        Writer(int expectedBytes) {
-            out = new ByteWriter(expectedBytes);
-        }
+        Writer(ByteWriter reused) { out = reused; out.clear(); }
 
         public void add(int minute, byte[] key, int offset, int length) {
             if (minute != lastMinute) {
