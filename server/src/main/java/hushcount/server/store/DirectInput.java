@@ -18,6 +18,11 @@ public final class DirectInput implements AutoCloseable {
 
     private static final Queue<HugePages> SPARE_BUFFERS = new ArrayBlockingQueue<>(2);
 
+    /** Many small reads run at once, and the system would clear a huge page for each that finds no spare buffer. */
+    private static final Queue<HugePages> SPARE_SMALL_BUFFERS = new ArrayBlockingQueue<>(8);
+
+    private static final int SMALL_BUFFER_BYTES = 64 << 10;
+
     private final Path file;
     private final FileChannel channel;
 
@@ -43,7 +48,9 @@ public final class DirectInput implements AutoCloseable {
 
     /** Hands the blocks over in order. Throws {@link DamagedFileException} if the file does not have them all. */
     public void read(long firstBlock, long blocks, Taker taker) throws IOException {
-        HugePages buffer = Objects.requireNonNullElseGet(SPARE_BUFFERS.poll(), () -> new HugePages(HugePages.BYTES));
+        boolean isSmall = blocks * BLOCK_BYTES <= SMALL_BUFFER_BYTES;
+Queue<HugePages> spare = isSmall ? SPARE_SMALL_BUFFERS : SPARE_BUFFERS;
+HugePages buffer = Objects.requireNonNullElseGet(spare.poll(), () -> new HugePages(isSmall ? SMALL_BUFFER_BYTES : HugePages.BYTES));
         try {
             long end = (firstBlock + blocks) * BLOCK_BYTES;
             for (long at = firstBlock * BLOCK_BYTES; at < end; at += HugePages.BYTES) {
@@ -52,7 +59,7 @@ public final class DirectInput implements AutoCloseable {
                 taker.take(piece);
             }
         } finally {
-            if (!SPARE_BUFFERS.offer(buffer)) {
+            if (!spare.offer(buffer)) {
                 buffer.close();
             }
         }
