@@ -27,6 +27,8 @@ final class NewPlays {
     private long charged;
     /** Each play's fingerprint above its place in the order of arrival. */
     private long[] sorted = {};
+
+private int[] bucketEnds = {};
     /** In the order of arrival. */
     private int[] keyStates = {};
 
@@ -92,11 +94,34 @@ final class NewPlays {
         }
         long figures = figuresBefore;
         for (int order = 0; order < count; order++) {
-            sorted[order] = Play.fingerprint(plays[order], precision.heavyBits()) << ORDER_BITS | order;
             figures = Account.afterPlay(figures, precision.keptMinute(plays[order]), 0);
         }
-        Arrays.sort(sorted, 0, count);
+        sortByLeadingBits();
         return figures;
+    }
+
+    /** A counting sort with more buckets than plays, each of which is kept in order by insertion. Fingerprints are keyed hashes, so few share one. */
+    private void sortByLeadingBits() {
+        int bits = Math.min(precision.heavyBits(), Integer.SIZE + 1 - Integer.numberOfLeadingZeros(count));
+        if (bucketEnds.length < 1 << bits) {
+            bucketEnds = new int[1 << bits];
+        }
+        int[] ends = bucketEnds;
+        Arrays.fill(ends, 0, 1 << bits, 0);
+        for (int order = 0; order < count; order++) {
+            ends[(int) Play.fingerprint(plays[order], bits)]++;
+        }
+        SortedTail.turnCountsIntoStarts(ends, 1 << bits);
+        // A place that is still empty must end an insertion.
+        Arrays.fill(sorted, 0, count, 0);
+        for (int order = 0; order < count; order++) {
+            long entry = Play.fingerprint(plays[order], precision.heavyBits()) << ORDER_BITS | order;
+            int place = ends[(int) Play.fingerprint(plays[order], bits)]++;
+            for (; place > 0 && sorted[place - 1] > entry; place--) {
+                sorted[place] = sorted[place - 1];
+            }
+            sorted[place] = entry;
+        }
     }
 
     long fingerprint(int place) {

@@ -240,17 +240,21 @@ final class SortedTail {
         for (int at = 0; at < size; at++) {
             starts[bucketOf(unsorted[at], bits)]++;
         }
-        for (int bucket = 0, sum = 0; bucket < 1 << bits; bucket++) {
-            int count = starts[bucket];
-            starts[bucket] = sum;
-            sum += count;
-        }
+        turnCountsIntoStarts(starts, 1 << bits);
         for (int at = 0; at < size; at++) {
             sorted[starts[bucketOf(unsorted[at], bits)]++] = unsorted[at];
         }
     }
 
-    private int bucketOf(long effect, int bits) {
+    static void turnCountsIntoStarts(int[] counts, int buckets) {
+for (int bucket = 0, sum = 0; bucket < buckets; bucket++) {
+int count = counts[bucket];
+counts[bucket] = sum;
+sum += count;
+}
+}
+
+private int bucketOf(long effect, int bits) {
         return (int) ((placeOf(hash(effect)) << partitionBits) >>> -bits);
     }
 
