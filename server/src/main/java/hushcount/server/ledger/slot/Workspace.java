@@ -24,6 +24,7 @@ final class Workspace implements AutoCloseable {
         private static final long MOST_KEPT_BYTES = 96 << 20;
 
         private @Nullable HugePages pages;
+        private long writtenBytes;
 
         /** Its content may be lost. */
         MemorySegment take(long bytes) {
@@ -34,7 +35,12 @@ final class Workspace implements AutoCloseable {
                 keepAtMost(0);
                 present = new HugePages(RawMemory.roundUp(bytes + bytes / 2 + 1, HugePages.BYTES));
                 pages = present;
-            }
+writtenBytes = 0;
+}
+// A page that is read first costs a second fault, and older systems then break it into small ones.
+for (; writtenBytes < bytes; writtenBytes += HugePages.BYTES) {
+    RawMemory.putByte(present.memory().address() + writtenBytes, 0);
+}
             return present.memory().asSlice(0, bytes);
         }
 
