@@ -95,7 +95,7 @@ public final class Node implements AutoCloseable {
                 peers,
                 (raftDirectory, copier) -> new RatisHost(raftDirectory, peers, copier, metrics),
                 lanes,
-                LedgerLimits.DEFAULT,
+                LedgerLimits.of(Environment.SYSTEM),
                 buckets(directory),
                 Journal.USUAL_LEAST_BYTES,
                 metrics));

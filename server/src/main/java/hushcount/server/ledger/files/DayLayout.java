@@ -102,34 +102,34 @@ record DayLayout(Calibration calibration, long firstRun, List<Run> runs, List<Sl
     /** By how much the tails are longer than they may be. */
     long overdueBytes(Limits limits) {
         long imageBytes = slots.stream().mapToLong(SlotFiles::imageBytes).sum();
-        return Math.max(0, tailBytes() - Math.max(limits.leastTailBytes(), (long) (imageBytes * tailShare())));
+        return Math.max(0, tailBytes() - Math.max(limits.leastTailBytes(), (long) (imageBytes * tailShare(limits.tailFactor()))));
     }
 
     /** False once a heavy day is about a third over; see {@link #tailShare}. */
     boolean hasMemoryToSpare() {
-        return tailShare() >= LONGEST_TAIL_SHARE;
+        return tailShare(1) >= LONGEST_TAIL_SHARE;
     }
 
     /**
      * Heavy listeners fill a cluster's memory and disks only at midnight. Until then their tails may use the room that the
      * images will grow into. Light listeners' state is small at any hour.
      */
-    private double tailShare() {
+    private double tailShare(int factor) {
         if (!calibration.hasLargeCaps()) {
-            return TAIL_SHARE_UNDER_SMALL_CAPS;
+            return factor * TAIL_SHARE_UNDER_SMALL_CAPS;
         }
         Pace newest = slots.stream()
                 .map(SlotFiles::pace)
                 .max(Comparator.comparingInt(Pace::minute))
                 .orElseThrow();
-        return Math.min(LONGEST_TAIL_SHARE, TAIL_SHARE_AT_MIDNIGHT + newest.stillToCome() * LISTS_SHARE);
+        return Math.min(factor * LONGEST_TAIL_SHARE, TAIL_SHARE_AT_MIDNIGHT + newest.stillToCome() * LISTS_SHARE);
     }
 
     /** About the most effects that a part of the range gets before its next checkpoint. */
     long longestTail(HashRange part, long imageBytes, Limits limits) {
         long leastBytes = Ranges.share(limits.leastTailBytes() + runBytes(limits), part, range());
         // The slot whose turn has come has waited twice as long as the average one.
-        return Math.max(leastBytes, (long) (2 * imageBytes * tailShare())) / usualEffectBytes();
+        return Math.max(leastBytes, (long) (2 * imageBytes * tailShare(limits.tailFactor()))) / usualEffectBytes();
     }
 
     DayLayout withRun(Run run) {

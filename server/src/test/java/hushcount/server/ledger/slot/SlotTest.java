@@ -292,7 +292,6 @@ class SlotTest {
                         calibration,
                         HashRange.ALL,
                         length,
-                        to -> to.copyFrom(MemorySegment.ofArray(image).asSlice(0, length)))
-                .close();
+                        to -> to.copyFrom(MemorySegment.ofArray(image).asSlice(0, length)), true).close();
     }
 }
