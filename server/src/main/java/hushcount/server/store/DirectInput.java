@@ -49,8 +49,9 @@ public final class DirectInput implements AutoCloseable {
     /** Hands the blocks over in order. Throws {@link DamagedFileException} if the file does not have them all. */
     public void read(long firstBlock, long blocks, Taker taker) throws IOException {
         boolean isSmall = blocks * BLOCK_BYTES <= SMALL_BUFFER_BYTES;
-Queue<HugePages> spare = isSmall ? SPARE_SMALL_BUFFERS : SPARE_BUFFERS;
-HugePages buffer = Objects.requireNonNullElseGet(spare.poll(), () -> new HugePages(isSmall ? SMALL_BUFFER_BYTES : HugePages.BYTES));
+        Queue<HugePages> spare = isSmall ? SPARE_SMALL_BUFFERS : SPARE_BUFFERS;
+        HugePages buffer = Objects.requireNonNullElseGet(
+                spare.poll(), () -> new HugePages(isSmall ? SMALL_BUFFER_BYTES : HugePages.BYTES));
         try {
             long end = (firstBlock + blocks) * BLOCK_BYTES;
             for (long at = firstBlock * BLOCK_BYTES; at < end; at += HugePages.BYTES) {

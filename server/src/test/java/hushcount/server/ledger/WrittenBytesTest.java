@@ -33,10 +33,14 @@ class WrittenBytesTest {
         try (var shard = new LoneMachine(root.resolve("shard"), Fixtures.origin(NOON, 0), _ -> {})) {
             var rules = List.of(Fixtures.rules(DAY, new Caps(120, 4, 0)));
             shard.apply(new Entry(rules, T0, 0, List.of(Fixtures.batch(Fixtures.FIELDS, events))));
-            shard.machine.snapshot(Files.createDirectory(root.resolve("snapshot"))).write();
+            shard.machine
+                    .snapshot(Files.createDirectory(root.resolve("snapshot")))
+                    .write();
 
             long bytes = shard.machine.diskBytes() + shard.machine.outbox().bytes();
-            assertThat(bytes / EVENTS).as("bytes for each event beside the log").isLessThanOrEqualTo(MOST_BYTES_AN_EVENT);
+            assertThat(bytes / EVENTS)
+                    .as("bytes for each event beside the log")
+                    .isLessThanOrEqualTo(MOST_BYTES_AN_EVENT);
         }
     }
 }

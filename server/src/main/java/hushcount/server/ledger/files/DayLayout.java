@@ -102,7 +102,9 @@ record DayLayout(Calibration calibration, long firstRun, List<Run> runs, List<Sl
     /** By how much the tails are longer than they may be. */
     long overdueBytes(Limits limits) {
         long imageBytes = slots.stream().mapToLong(SlotFiles::imageBytes).sum();
-        return Math.max(0, tailBytes() - Math.max(limits.leastTailBytes(), (long) (imageBytes * tailShare(limits.tailFactor()))));
+        return Math.max(
+                0,
+                tailBytes() - Math.max(limits.leastTailBytes(), (long) (imageBytes * tailShare(limits.tailFactor()))));
     }
 
     /** False once a heavy day is about a third over; see {@link #tailShare}. */

@@ -36,9 +36,14 @@ record DayView(DayFolder folder, DayLayout layout, List<Piece> pending, long pen
                 + layout.longestTail(range, 0, limits);
         Slot slot = image == null
                 ? Slot.empty(layout.calibration(), range, expectedIds)
-                : Slot.read(layout.calibration(), range, image.file().bodyBytes(), sourceOf(image), layout.hasMemoryToSpare());
-try (var replayer = new Replayer(slot, files.tailBytes() + pendingBytesOf(files))) {
-            
+                : Slot.read(
+                        layout.calibration(),
+                        range,
+                        image.file().bodyBytes(),
+                        sourceOf(image),
+                        layout.hasMemoryToSpare());
+        try (var replayer = new Replayer(slot, files.tailBytes() + pendingBytesOf(files))) {
+
             readTail(files, range, pending, true, replayer::add);
             replayer.finish();
             return slot;

@@ -13,9 +13,10 @@ public record Limits(int runBytes, long leastTailBytes, long slotBytes, int most
     public static final Limits DEFAULT = new Limits(4 << 20, 16 << 20, 24 << 20, 256);
 
     public Limits(int runBytes, long leastTailBytes, long slotBytes, int mostRuns) {
-this(runBytes, leastTailBytes, slotBytes, mostRuns, 1); }
+        this(runBytes, leastTailBytes, slotBytes, mostRuns, 1);
+    }
 
-public Limits {
+    public Limits {
         if (runBytes < 1 || leastTailBytes < 1 || slotBytes < 1 || mostRuns < 1 || tailFactor < 1) {
             throw new IllegalArgumentException("limits must be positive");
         }

@@ -6,7 +6,6 @@ import hushcount.formats.Minutes;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.Prices;
 import hushcount.server.identity.Genesis;
-import hushcount.server.ledger.slot.EffectLayout;
 import hushcount.server.ledger.slot.Effects;
 import hushcount.server.ledger.slot.FieldHasher;
 import hushcount.server.ledger.slot.Slot;
@@ -32,11 +31,7 @@ import org.jspecify.annotations.Nullable;
 final class BatchJudge {
     /** A day that events can count in. */
     private record Book(
-            DayRules rules,
-            CompiledDayRules keys,
-            RollupKeys rollups,
-            FieldHasher fields,
-            SlotJudge judge) {}
+            DayRules rules, CompiledDayRules keys, RollupKeys rollups, FieldHasher fields, SlotJudge judge) {}
 
     /** A day whose ids are remembered, and the slot that each event of the block has in it. */
     private static final class Kept {
@@ -130,7 +125,7 @@ final class BatchJudge {
         books.removeIf(book -> !now.rules().contains(book.rules));
         for (DayRules rules : now.rules()) {
             if (bookOf(rules.day()) == null) {
-                
+
                 FieldHasher fields = new FieldHasher(rules.calibration().parameters(), salt);
                 books.add(new Book(
                         rules,

@@ -8,8 +8,6 @@ import hushcount.server.ledger.slot.Slot;
 import hushcount.wire.ByteWriter;
 import hushcount.wire.EventColumns;
 import hushcount.wire.HashRange;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -21,8 +19,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One day's slots that are in memory or on their way there. They do not overlap, and may leave gaps. */
 final class DaySlots {
-
-    
 
     /** A range of listeners and its slot. */
     static final class Held {
@@ -38,9 +34,9 @@ final class DaySlots {
         volatile boolean isGone;
 
         /** The effects that its slot has yet to replay. */
-private @Nullable ByteWriter unreplayed;
+        private @Nullable ByteWriter unreplayed;
 
-Held(SlotInfo info, @Nullable Slot slot) {
+        Held(SlotInfo info, @Nullable Slot slot) {
             this.info = info;
             this.slot = slot;
         }
@@ -73,7 +69,7 @@ Held(SlotInfo info, @Nullable Slot slot) {
             }
         }
 
-private long ownBytes() {
+        private long ownBytes() {
             return slot == null ? info.bytesWhenOpen() : slot.bytes();
         }
     }
@@ -94,9 +90,9 @@ private long ownBytes() {
     /** For a hash in a gap it gives some other slot, which skips such effects. */
     private RangeIndex ranges = new RangeIndex(List.of(HashRange.ALL));
     /** What holds each open slot. */
-private Held[] holders = {};
+    private Held[] holders = {};
 
-private boolean hasUnreplayed;
+    private boolean hasUnreplayed;
 
     DaySlots(int day) {
         this.day = day;

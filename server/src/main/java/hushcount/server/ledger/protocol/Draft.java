@@ -53,26 +53,24 @@ final class Draft {
 
     private final Advance advance;
     private final int openMinute;
-private final Buffers ofOpenDay;
+    private final Buffers ofOpenDay;
     private final List<Stamp> stamps = new ArrayList<>();
     private final List<Day> days = new ArrayList<>();
     private long roomAhead;
     private int rowBytes;
-    
+
     /** Nearly every event asks for the same part as the one before. */
     private @Nullable Day lastPart;
     /** Those of the other parts. */
     private int otherEffectBytes;
 
     Draft(Position position, Advance advance, int openMinute, long roomAhead, Buffers ofOpenDay) {
-this.ofOpenDay = ofOpenDay;
+        this.ofOpenDay = ofOpenDay;
         this.position = position;
         this.advance = advance;
         this.openMinute = openMinute;
         this.roomAhead = roomAhead;
     }
-
-    
 
     void add(Stamp stamp) {
         stamps.add(stamp);
@@ -80,9 +78,7 @@ this.ofOpenDay = ofOpenDay;
 
     /** The part for a minute's day, which is made if there is none. */
     Day partFor(int minute) {
-        return lastPart != null && lastPart.day == Minutes.day(minute)
-                ? lastPart
-                : turnTo(Minutes.day(minute));
+        return lastPart != null && lastPart.day == Minutes.day(minute) ? lastPart : turnTo(Minutes.day(minute));
     }
 
     private Day turnTo(int day) {

@@ -30,7 +30,7 @@ final class Epoch {
     private final Deque<Answer> answers = new ArrayDeque<>();
 
     private final Draft.Buffers buffers = new Draft.Buffers();
-private Standing standing;
+    private Standing standing;
     private Position last;
     private @Nullable Draft draft;
 

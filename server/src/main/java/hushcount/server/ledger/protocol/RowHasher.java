@@ -19,7 +19,7 @@ final class RowHasher {
     /** Pairs of a key that is shorter than a word, and its hash. Tallies have few such keys, and light listeners many rows of them. */
     private final long[] remembered = new long[2 << REMEMBERED_BITS];
 
-private final Genesis.HashKey countKey;
+    private final Genesis.HashKey countKey;
     private final SipLanes lanes;
     /** By group, the rows that it has. */
     private final int[][] members;
@@ -58,7 +58,7 @@ private final Genesis.HashKey countKey;
             int row = members[0][at];
             hashes[row] = hashOfShortKey(rows, starts[row], lengths[row]);
         }
-for (int group = 1; group < GROUPS; group++) {
+        for (int group = 1; group < GROUPS; group++) {
             if (sizes[group] > 0) {
                 hashGroup(members[group], sizes[group], rows, starts, lengths, hashes);
             }
@@ -79,7 +79,7 @@ for (int group = 1; group < GROUPS; group++) {
         return remembered[pair + 1];
     }
 
-private void hashGroup(int[] group, int size, byte[] rows, int[] starts, int[] lengths, long[] hashes) {
+    private void hashGroup(int[] group, int size, byte[] rows, int[] starts, int[] lengths, long[] hashes) {
         for (int at = 0; at < size; at++) {
             groupStarts[at] = starts[group[at]];
             groupLengths[at] = lengths[group[at]];

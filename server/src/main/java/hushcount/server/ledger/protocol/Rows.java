@@ -49,7 +49,10 @@ public record Rows(byte[] bytes, int offset, int length) {
             this(new ByteWriter());
         }
 
-        Writer(ByteWriter reused) { out = reused; out.clear(); }
+        Writer(ByteWriter reused) {
+            out = reused;
+            out.clear();
+        }
 
         public void add(int minute, byte[] key, int offset, int length) {
             if (minute != lastMinute) {

@@ -15,9 +15,8 @@ import java.util.Arrays;
  * node that is already short of time.
  */
 final class IdFilter {
-/** That {@link #list} adds. */
-static final int MOST_LINES = 3;
-
+    /** That {@link #list} adds. */
+    static final int MOST_LINES = 3;
 
     /** A full filter takes about 2 in 1,000 new ids for known ones. It is half of a heavy listener's memory. */
     private static final int BITS_UNDER_LARGE_CAPS = 14;
@@ -61,7 +60,7 @@ static final int MOST_LINES = 3;
 
     private final int lines;
     private int secondLines;
-private long start;
+    private long start;
     private long lastStart;
     private int lastLines;
 
@@ -87,8 +86,9 @@ private long start;
 
     /** Takes another layer from the region that holds this filter, which may move. */
     void addLayer(Region region) {
-        secondLines = region.layout.precisions[0].hasHeavyListeners() ? Math.ceilDiv(lines, SECOND_LAYER_DIVISOR) : lines;
-int layer = layers.length;
+        secondLines =
+                region.layout.precisions[0].hasHeavyListeners() ? Math.ceilDiv(lines, SECOND_LAYER_DIVISOR) : lines;
+        int layer = layers.length;
         long bytes = (linesOf(layer) + 1L) * RawMemory.LINE_BYTES;
         region.makeRoom(bytes);
         layers = Arrays.copyOf(layers, layer + 1);
@@ -124,8 +124,8 @@ int layer = layers.length;
         wanted.add(line(start, lines, hash));
         if (lastStart != start) {
             wanted.add(line(lastStart, lastLines, hash));
-int beforeLast = layers.length - 2;
-wanted.add(line(layers[beforeLast], linesOf(beforeLast), hash));
+            int beforeLast = layers.length - 2;
+            wanted.add(line(layers[beforeLast], linesOf(beforeLast), hash));
         }
     }
 

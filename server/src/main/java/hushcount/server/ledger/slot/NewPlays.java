@@ -28,7 +28,7 @@ final class NewPlays {
     /** Each play's fingerprint above its place in the order of arrival. */
     private long[] sorted = {};
 
-private int[] bucketEnds = {};
+    private int[] bucketEnds = {};
     /** In the order of arrival. */
     private int[] keyStates = {};
 

@@ -65,7 +65,7 @@ final class Region implements AutoCloseable {
         filter = new IdFilter(image.filter(), start + IMAGE_OFFSET + image.filterOffset());
         usedBytes = IMAGE_OFFSET + image.imageBytes();
         writtenBytes = RawMemory.roundUp(usedBytes, PAGE_BYTES);
-salt = image.salt();
+        salt = image.salt();
         largestBits = Math.max(PlayTable.SECOND_SIZE_BITS, image.largestSizeBits());
     }
 
@@ -116,14 +116,14 @@ salt = image.salt();
         safeBytes = pages.memory().byteSize() - mostOfEffect;
     }
 
-    
-
     /** Makes sure that so much can be allocated. The region may move. */
     void makeRoom(long bytes) {
         if (usedBytes + bytes > pages.memory().byteSize()) {
             HugePages larger = new HugePages(RESERVED_GROWTH * usedBytes + bytes, usedBytes);
-            if (growsInHugePages) { larger.preferHugePages(); }
-long distance = larger.memory().address() - start;
+            if (growsInHugePages) {
+                larger.preferHugePages();
+            }
+            long distance = larger.memory().address() - start;
             RawMemory.copy(start, start + distance, usedBytes);
             pages.close();
             pages = larger;
@@ -136,8 +136,10 @@ long distance = larger.memory().address() - start;
     /** The address of so many zeros, a multiple of 8. The caller has made room. */
     long allocate(long bytes) {
         usedBytes += bytes;
-        if (usedBytes > writtenBytes) { writeToNewPages(); }
-return start + usedBytes - bytes;
+        if (usedBytes > writtenBytes) {
+            writeToNewPages();
+        }
+        return start + usedBytes - bytes;
     }
 
     /** If a page is read first, the system lends its page of zeros, and interrupts the other processors to take that back. */

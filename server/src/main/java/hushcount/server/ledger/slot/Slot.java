@@ -37,7 +37,8 @@ public final class Slot implements AutoCloseable {
      *
      * @param hasMemoryToSpare whether a large slot may grow in huge pages, which save time and waste a megabyte on average
      */
-    public static Slot read(Calibration calibration, HashRange range, long imageBytes, ImageSource from, boolean hasMemoryToSpare)
+    public static Slot read(
+            Calibration calibration, HashRange range, long imageBytes, ImageSource from, boolean hasMemoryToSpare)
             throws IOException {
         var layout = new HeadLayout(calibration.parameters());
         HugePages pages = Region.reserve(imageBytes, hasMemoryToSpare);
@@ -76,7 +77,8 @@ public final class Slot implements AutoCloseable {
         return indexed(Region.reserve(trailer.imageBytes(), false), layout, trailer, false);
     }
 
-    private static Region indexed(HugePages pages, HeadLayout layout, ImageTrailer trailer, boolean hasMemoryToSpare) { var region = new Region(pages, layout, trailer, hasMemoryToSpare);
+    private static Region indexed(HugePages pages, HeadLayout layout, ImageTrailer trailer, boolean hasMemoryToSpare) {
+        var region = new Region(pages, layout, trailer, hasMemoryToSpare);
         Listeners.beginIndex(region, trailer.listeners());
         var records = new Records(layout, region.start() + Region.IMAGE_OFFSET, trailer.recordBytes());
         for (; records.hasMore(); records.skip()) {
@@ -110,8 +112,6 @@ public final class Slot implements AutoCloseable {
             replayer.finish();
         }
     }
-
-    
 
     /** Frees all but the filter, once the day takes no more events. Replaying then only adds ids. */
     public void keepOnlyIds() {

@@ -247,14 +247,14 @@ final class SortedTail {
     }
 
     static void turnCountsIntoStarts(int[] counts, int buckets) {
-for (int bucket = 0, sum = 0; bucket < buckets; bucket++) {
-int count = counts[bucket];
-counts[bucket] = sum;
-sum += count;
-}
-}
+        for (int bucket = 0, sum = 0; bucket < buckets; bucket++) {
+            int count = counts[bucket];
+            counts[bucket] = sum;
+            sum += count;
+        }
+    }
 
-private int bucketOf(long effect, int bits) {
+    private int bucketOf(long effect, int bits) {
         return (int) ((placeOf(hash(effect)) << partitionBits) >>> -bits);
     }
 

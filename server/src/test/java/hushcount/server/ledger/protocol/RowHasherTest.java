@@ -19,12 +19,16 @@ class RowHasherTest {
             rows[at] = (byte) random.nextInt(-1, 2);
         }
         int[] lengths = random.ints(ROWS, 1, 12).toArray();
-        int[] starts = IntStream.of(lengths).map(length -> random.nextInt(rows.length - length + 1)).toArray();
+        int[] starts = IntStream.of(lengths)
+                .map(length -> random.nextInt(rows.length - length + 1))
+                .toArray();
         long[] hashes = new long[ROWS];
 
         new RowHasher(new Genesis.HashKey(1, 2), ROWS).hash(rows, starts, lengths, ROWS, hashes);
 
-        assertThat(hashes).isEqualTo(IntStream.range(0, ROWS)
-                .mapToLong(row -> SipHash.hash64(1, 2, rows, starts[row], lengths[row])).toArray());
+        assertThat(hashes)
+                .isEqualTo(IntStream.range(0, ROWS)
+                        .mapToLong(row -> SipHash.hash64(1, 2, rows, starts[row], lengths[row]))
+                        .toArray());
     }
 }
