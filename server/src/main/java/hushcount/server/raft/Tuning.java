@@ -8,12 +8,22 @@ import java.time.Duration;
  * @param electionTimeout how long a follower waits, at least, before it doubts a silent leader
  * @param leastLogBytes the log may always grow to about this; see {@code LogLimit}
  * @param catchUpWindow how long entries outlive a routine snapshot. A member that restarts meanwhile needs only those.
+ * @param segmentsASnapshot about how many segments of log lie between two snapshots that only link to files
  */
-public record Tuning(Duration electionTimeout, long leastLogBytes, Duration catchUpWindow) {
+public record Tuning(Duration electionTimeout, long leastLogBytes, Duration catchUpWindow, int segmentsASnapshot) {
+    public Tuning(Duration electionTimeout, long leastLogBytes, Duration catchUpWindow) {
+        this(electionTimeout, leastLogBytes, catchUpWindow, 1);
+    }
+
     /** A longer log saves snapshots. It costs a dozen replicas a tenth of the disk, and a restart a second for each. */
     public static Tuning forDisk(long diskBytes) {
         return new Tuning(
                 Duration.ofMillis(700), Math.clamp(diskBytes / 128, 32 << 20, 256 << 20), Duration.ofMinutes(1));
+    }
+
+    /** With many processors a start replays its groups' logs side by side, so each may be longer. */
+    public Tuning forProcessors(int processors) {
+        return new Tuning(electionTimeout, leastLogBytes, catchUpWindow, Math.clamp(processors / 8, 1, 4));
     }
 
     public Duration longestElectionTimeout() {

@@ -101,7 +101,7 @@ class FoundingTest {
 
     @Test
     void aFewLargeMachinesLeadSeveralLedgerShardsEachAlsoAfterAnAbandonedDay() throws IOException {
-        assertThat(firstLedgers(3, null)).containsExactly(9, 9);
+        assertThat(firstLedgers(3, null)).containsExactly(6, 6);
         assertThat(firstLedgers(5, null)).containsExactly(10, 10);
         assertThat(firstLedgers(7, null)).containsExactly(7, 7);
         assertThat(firstLedgers(3, NOW)).as("on the test clock").containsExactly(3, 3);

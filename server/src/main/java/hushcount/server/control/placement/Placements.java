@@ -25,7 +25,9 @@ public final class Placements {
     private static final int FEWEST_LEDGERS = 2;
 
     private static final int PROCESSORS_A_FIRST_LEAD = 8;
-    private static final int MOST_FIRST_LEADS = 3;
+
+    /** A third lead took a seventh more processor time and raised no rate; see journal/large-machines.md. */
+    private static final int MOST_FIRST_LEADS = 2;
 
     /** With so many, one producer's batches in flight hold half a second of a very large stream. */
     private static final int ENOUGH_LEDGERS = 12;

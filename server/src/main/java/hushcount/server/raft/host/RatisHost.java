@@ -68,7 +68,8 @@ public final class RatisHost implements RaftHost {
                 peers,
                 copier,
                 registry,
-                Tuning.forDisk(Directories.create(directory).toFile().getTotalSpace()));
+                Tuning.forDisk(Directories.create(directory).toFile().getTotalSpace())
+                        .forProcessors(Environment.SYSTEM.processors()));
     }
 
     RatisHost(Path directory, Peers peers, FileCopier copier, PrometheusRegistry registry, Tuning tuning) {

@@ -1,6 +1,5 @@
 package hushcount.server.raft.run;
 
-import hushcount.env.Environment;
 import hushcount.env.Urgency;
 import hushcount.server.raft.Tuning;
 import hushcount.server.raft.log.EntryLog;
@@ -30,9 +29,6 @@ import org.slf4j.LoggerFactory;
 public final class Snapshotter {
     private static final Logger LOGGER = LoggerFactory.getLogger(Snapshotter.class);
     private static final long LEAST_GAIN_BYTES = 1 << 20;
-
-    /** For snapshots of links. With many processors a start replays its groups' logs side by side, so each may be longer. */
-    private static final int SEGMENTS_A_SNAPSHOT = Math.clamp(Environment.SYSTEM.processors() / 8, 1, 4);
 
     /** @param keepsForAbsent whether it waits until the entries after the index weigh {@link #keptBytes} */
     private record Purge(long index, long dueNanos, boolean keepsForAbsent) {}
@@ -237,7 +233,7 @@ public final class Snapshotter {
     /** A snapshot of links costs little, and a start must replay all that follows it, on one thread for each group. */
     private boolean areLinksDue(long logWeight) {
         return isDue(logWeight, 0)
-                || (logWeight > limit.jitter() * SEGMENTS_A_SNAPSHOT * tuning.segmentBytes() && mayFit());
+                || (logWeight > limit.jitter() * tuning.segmentsASnapshot() * tuning.segmentBytes() && mayFit());
     }
 
     private void writeAsAsked(MachineDriver driver) throws IOException {
