@@ -565,3 +565,7 @@ These tests pinned the former first day, which had 120 paced points that never r
 | `ParametersTest`, `SettingsTomlTest`, `ChargesTest` | They name the new default and setting. |
 | `PreferredKeysIT`, and three cases of `PreferredKeysTest` | Deleted with the choosing of preferred keys. `PricesIT` takes the first one's place. No test now reads a stored day with preferred keys through a node. |
 | Other tests of preferred keys | They take a fixed filter. |
+
+## Two first leads
+
+`FoundingTest` expects three large machines to start with 6 ledger shards, not 9, since [the rule changed](large-machines.md#what-each-change-gained).

@@ -18,12 +18,12 @@ The disk was saturated, with about 500 bytes written and 280 read for each event
 **Changed so far.**
 
 - A snapshot reads at most one older outbox file in a minute, syncs none again, and waits for the newest on its own thread. With [G15](G15.md)'s fix, that raised the median from 175,100 to 204,000 events per CPU-second.
-- A few large machines start with up to three ledger shards each, which triples the time that an answer may take and the threads that judge.
+- A few large machines start with two ledger shards each, which doubles the time that an answer may take and the threads that judge.
+- Several smaller costs are gone; [large-machines.md](../large-machines.md) has each one's gain.
 
-**What is left.** With nine shards the nodes reach 2.0 million events a second, where three reached 1.6. But about every 30 s the rate falls to 0.6 million, and five minutes averaged 1.15.
-The machine wrote about 550 MB a second over that run, and 3.0.0 writes half as much for an event. So the disk's lasting rate is the likely limit; it was not measured by itself.
-A copy writes about 62 bytes an event to its log, 55 to 70 to its listeners' files, 29 to its outbox, 9 to the counters' journal and 7 to their logs. The outbox repeats rows that the log holds, and would be the first to drop.
+**What is left.** The machine's disk writes 400 MB a second once its host's cache is full, and the three nodes would need about 720. So about every 30 s the rate falls to half.
+An event also takes more processor time than in 3.0.0, since three copies check, store and merge each effect. The same entry has the profile, and what a cure would cost.
 
 **Not chosen.** Several lanes for one shard in the client would leave its one judging thread half busy or more. Sending as soon as 1 MiB waits was in the three runs with the first fix, and changes nothing in a backlog.
 
-**Tests.** `OutboxTest.snapshotsReadOneOlderFileInAMinuteAndSoAllInTurn`, `FoundingTest.aFewLargeMachinesLeadSeveralLedgerShardsEachAlsoAfterAnAbandonedDay`.
+**Tests.** `OutboxTest.snapshotsReadOneOlderFileInAMinuteAndSoAllInTurn`, `FoundingTest.aFewLargeMachinesLeadSeveralLedgerShardsEachAlsoAfterAnAbandonedDay`. `WrittenBytesTest` shows what is left.
