@@ -11,6 +11,7 @@ import hushcount.server.control.state.Change;
 import hushcount.server.control.state.ControllerMachine;
 import hushcount.server.control.state.ControllerState;
 import hushcount.server.control.state.ControllerState.AuditEntry;
+import hushcount.server.control.state.Invariants;
 import hushcount.server.control.status.Diagnosis;
 import hushcount.server.control.witness.Witness.Adopt;
 import hushcount.server.view.Placement;
@@ -140,6 +141,7 @@ final class WitnessedLog {
 
     private void append(ControllerState next, @Nullable AuditEntry action)
             throws ExecutionException, InterruptedException, TimeoutException {
+        Invariants.check(state, next);
         byte[] took = await(office.replica().propose(ControllerMachine.encode(Change.between(state, next, action))));
         ControllerState applied = office.machine().state();
         if (took[0] == 0 || applied == null) {

@@ -230,9 +230,10 @@ public final class Snapshotter {
         purges.add(new Purge(files.snapshotLabel().index(), System.nanoTime() + delay.toNanos(), keepsForAbsent));
     }
 
-    /** A snapshot of links costs little, and a start must replay all that follows it. */
+    /** A snapshot of links costs little, and a start must replay all that follows it, on one thread for each group. */
     private boolean areLinksDue(long logWeight) {
-        return isDue(logWeight, 0) || (logWeight > limit.jitter() * tuning.segmentBytes() && mayFit());
+        return isDue(logWeight, 0)
+                || (logWeight > limit.jitter() * tuning.segmentsASnapshot() * tuning.segmentBytes() && mayFit());
     }
 
     private void writeAsAsked(MachineDriver driver) throws IOException {

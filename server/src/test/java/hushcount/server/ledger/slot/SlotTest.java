@@ -292,7 +292,8 @@ class SlotTest {
                         calibration,
                         HashRange.ALL,
                         length,
-                        to -> to.copyFrom(MemorySegment.ofArray(image).asSlice(0, length)))
+                        to -> to.copyFrom(MemorySegment.ofArray(image).asSlice(0, length)),
+                        true)
                 .close();
     }
 }
