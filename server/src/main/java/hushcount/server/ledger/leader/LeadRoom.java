@@ -41,7 +41,7 @@ public final class LeadRoom {
         this.needs = needs;
         fittedNanos = clock.nanoTime();
         refusedNanos = fittedNanos - HAND_OVER_NANOS;
-releasedNanos = fittedNanos - REST_AFTER_RELEASE_NANOS;
+        releasedNanos = fittedNanos - REST_AFTER_RELEASE_NANOS;
     }
 
     /** To be called whenever the budget has been measured. */
@@ -103,8 +103,8 @@ releasedNanos = fittedNanos - REST_AFTER_RELEASE_NANOS;
     synchronized boolean releaseIfShort(int shard) {
         boolean isShort = spareBytes() < 0;
         if (isShort) {
-releasedNanos = clock.nanoTime();
-handOvers.put(shard, new HandOver(false, releasedNanos));
+            releasedNanos = clock.nanoTime();
+            handOvers.put(shard, new HandOver(false, releasedNanos));
         }
         return isShort;
     }

@@ -92,7 +92,8 @@ class LeadsWithinMemoryTest {
 
     @Test
     void leadsDoNotFollowBudgetsThatSwingWithTheGarbage() {
-        SHARDS.forEach(shard -> leaders.put(shard.id(), shard.placement().target().getLast()));
+        SHARDS.forEach(
+                shard -> leaders.put(shard.id(), shard.placement().target().getLast()));
 
         for (int swing = 0; swing < 10; swing++) {
             giveRoomForLeads(swing % 2 == 0 ? 1 : 4, swing % 2 == 0 ? 4 : 1, 3);
