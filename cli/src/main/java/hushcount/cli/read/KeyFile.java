@@ -147,7 +147,7 @@ final class KeyFile {
             }
             record.notes().forEach(System.err::println);
         } catch (BadInputException e) {
-            throw new Failure(file + ": " + e.getMessage() + advice(String.valueOf(e.getMessage()), day));
+            throw new Failure(file + ": " + e.getMessage() + (e.lacksName() ? adviceOnMissingField(day) : ""));
         }
         if (records.isEmpty()) {
             throw new Failure(file + " has no keys");
@@ -158,10 +158,7 @@ final class KeyFile {
         return records;
     }
 
-    private static String advice(String problem, JsonNode day) {
-        if (!problem.endsWith("is missing") && !problem.contains("has no column")) {
-            return "";
-        }
+    private static String adviceOnMissingField(JsonNode day) {
         return day.path("rollups")
                 .valueStream()
                 .map(rollup -> " Or read a rollup: --key " + String.join(",", fields(rollup)) + ".")

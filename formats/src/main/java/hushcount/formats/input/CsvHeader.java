@@ -41,18 +41,20 @@ final class CsvHeader {
                 String advice = columns.length == 0 && namedSources(names, layout) == 0
                         ? ". The header must come first, with no title or comment above it"
                         : "";
-                throw new BadInputException("line %d: the CSV header has %s \"%s\". It needs %s, and has %s%s%s"
-                        .formatted(
-                                line,
-                                fault,
-                                wanted,
-                                IntStream.range(0, columnOfSource.length)
-                                        .filter(other -> !layout.mayBeAbsent(other))
-                                        .mapToObj(layout.sources()::get)
-                                        .collect(Collectors.joining(", ")),
-                                Excerpts.ofNames(names),
-                                advice,
-                                columns.length == 0 ? layout.adviceIfMissing(source) : ""));
+                throw new BadInputException(
+                        "line %d: the CSV header has %s \"%s\". It needs %s, and has %s%s%s"
+                                .formatted(
+                                        line,
+                                        fault,
+                                        wanted,
+                                        IntStream.range(0, columnOfSource.length)
+                                                .filter(other -> !layout.mayBeAbsent(other))
+                                                .mapToObj(layout.sources()::get)
+                                                .collect(Collectors.joining(", ")),
+                                        Excerpts.ofNames(names),
+                                        advice,
+                                        columns.length == 0 ? layout.adviceIfMissing(source) : ""),
+                        /* lacksName= */ columns.length == 0);
             }
             columnOfSource[source] = columns[0];
         }

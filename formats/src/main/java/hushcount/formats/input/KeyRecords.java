@@ -41,7 +41,7 @@ public final class KeyRecords {
             return false;
         }
         if (next.problem() != null) {
-            throw new BadInputException(next.problem());
+            throw new BadInputException(next.problem(), next.missingSource() != EventLayout.UNREAD);
         }
         record = next;
         unseen.note(next);

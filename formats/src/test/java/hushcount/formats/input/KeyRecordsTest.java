@@ -77,6 +77,20 @@ class KeyRecordsTest {
         assertThat(unseen.names()).containsExactly("tset");
     }
 
+    @Test
+    void aRefusalSaysWhetherANameIsAbsentWhateverItsWords() {
+        Map.of(
+                        "track,title\nt1,First\n", true,
+                        "{\"track\":\"t1\"}\n", true,
+                        "region,region,has no column\nSE,SE,x\n", false,
+                        "{\"region\":null}\n", false)
+                .forEach((file, lacksName) -> assertThatThrownBy(() -> read(file, false))
+                        .isInstanceOfSatisfying(
+                                BadInputException.class,
+                                refusal ->
+                                        assertThat(refusal.lacksName()).as(file).isEqualTo(lacksName)));
+    }
+
     private List<String> read(String file, boolean keepsSpaces) throws IOException {
         KeyRecords records = new KeyRecords(new ByteArrayInputStream(file.getBytes(UTF_8)), REGIONS, keepsSpaces);
         List<String> values = new ArrayList<>();

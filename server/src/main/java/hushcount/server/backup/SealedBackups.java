@@ -251,7 +251,7 @@ public final class SealedBackups implements DayBackups {
         String name = Minutes.formatDay(part.day());
         Day day = view.schedule()
                 .day(part.day())
-                .filter(known -> known.closing() != null)
+                .filter(known -> known.state().isArchived())
                 .orElseThrow(() -> new Refusal(404, name + " is not a closed day of this cluster."));
         if (part.shard() >= day.counterShards()) {
             throw new Refusal(404, name + " has the counter shards 0 to " + (day.counterShards() - 1) + ".");

@@ -9,6 +9,7 @@ import hushcount.privacy.Rise;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +45,37 @@ public record Day(
 
         @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_DEFAULT)
         boolean offloaded) {
+    /**
+     * Where a day stands. A day has a record from when its plan is frozen until it is erased, and these are all its transitions:
+     *
+     * <pre>
+     * from               to         when
+     * no record          OPEN       its plan is frozen, up to an hour ahead
+     * OPEN               CLOSED     its last minute is published, or it is abandoned after a release
+     * OPEN               EMPTY      it is abandoned before its first release
+     * CLOSED             OFFLOADED  the object store is known to hold it, and the nodes need no longer keep it
+     * OFFLOADED          CLOSED     the nodes are to keep it again
+     * CLOSED, OFFLOADED  CLOSED     it is cut back to what the counters have saved, or a backup restores its lost end
+     * CLOSED, OFFLOADED  EMPTY      it is cut back, and the counters have saved none of it
+     * EMPTY, no record   CLOSED     a backup restores it
+     * any but OPEN       no record  it has expired, and no counter needs its file
+     * </pre>
+     *
+     * <p>None leads back to OPEN, because counting under the same secret again would spend the day's budget twice. A halt is not a state
+     * of one day: a {@link Progress.Hold} stops all open days at once, and can exist before any day has a record.
+     */
+    public enum State {
+        OPEN,
+        CLOSED,
+        OFFLOADED,
+        EMPTY;
+
+        /** Whether the day has ended with releases, which archives hold. */
+        public boolean isArchived() {
+            return this == CLOSED || this == OFFLOADED;
+        }
+    }
+
     public Day {
         counterShards = closing == null ? counterShards : closing.digests().size();
         givenUpShards = Objects.requireNonNullElse(givenUpShards, List.of());
@@ -93,20 +125,20 @@ public record Day(
         this(plan, lateness, earliness, 0, closed, closing);
     }
 
+    public State state() {
+        if (closing == null) {
+            return closed ? State.EMPTY : State.OPEN;
+        }
+        return offloaded ? State.OFFLOADED : State.CLOSED;
+    }
+
     public Day closedWith(@Nullable Publication last) {
-        return new Day(
-                plan,
-                lateness,
-                earliness,
-                retentionDays,
-                counterShards,
-                firstMinute,
-                presumedFirstMinute,
-                true,
-                last,
-                givenUpShards,
-                List.of(),
-                false);
+        return edited(day -> {
+            day.closed = true;
+            day.closing = last;
+            day.orderedRises = List.of();
+            day.offloaded = false;
+        });
     }
 
     /** For a day that turns out to have begun later. What an older release has answered of it stays. */
@@ -121,19 +153,10 @@ public record Day(
     }
 
     private Day withFirstMinutes(int first, int presumed) {
-        return new Day(
-                plan,
-                lateness,
-                earliness,
-                retentionDays,
-                counterShards,
-                first,
-                presumed,
-                closed,
-                closing,
-                givenUpShards,
-                orderedRises,
-                offloaded);
+        return edited(day -> {
+            day.firstMinute = first;
+            day.presumedFirstMinute = presumed;
+        });
     }
 
     /** Its estimates and changes read values from here on. Before its first minute, those are noise around zero. */
@@ -142,35 +165,11 @@ public record Day(
     }
 
     public Day withGivenUp(List<Integer> shards) {
-        return new Day(
-                plan,
-                lateness,
-                earliness,
-                retentionDays,
-                counterShards,
-                firstMinute,
-                presumedFirstMinute,
-                closed,
-                closing,
-                shards,
-                orderedRises,
-                offloaded);
+        return edited(day -> day.givenUpShards = shards);
     }
 
     public Day withOffloaded(boolean inStoreOnly) {
-        return new Day(
-                plan,
-                lateness,
-                earliness,
-                retentionDays,
-                counterShards,
-                firstMinute,
-                presumedFirstMinute,
-                closed,
-                closing,
-                givenUpShards,
-                orderedRises,
-                inStoreOnly);
+        return edited(day -> day.offloaded = inStoreOnly);
     }
 
     /** The calibration that ledgers are to follow. */
@@ -179,28 +178,12 @@ public record Day(
     }
 
     public Day ordering(Rise rise) {
-        return with(plan, rise.after(orderedRises));
+        return edited(day -> day.orderedRises = rise.after(orderedRises));
     }
 
     /** With the rises that its counters have carried out. */
     public Day withRises(List<Rise> rises) {
-        return with(plan.withRises(rises), orderedRises);
-    }
-
-    private Day with(DayPlan newPlan, List<Rise> ordered) {
-        return new Day(
-                newPlan,
-                lateness,
-                earliness,
-                retentionDays,
-                counterShards,
-                firstMinute,
-                presumedFirstMinute,
-                closed,
-                closing,
-                givenUpShards,
-                ordered,
-                offloaded);
+        return edited(day -> day.plan = plan.withRises(rises));
     }
 
     boolean isComplete() {
@@ -209,19 +192,10 @@ public record Day(
 
     /** With these in place of what it lacks. */
     public Day orWith(int shards, int first) {
-        return new Day(
-                plan,
-                lateness,
-                earliness,
-                retentionDays,
-                counterShards == 0 ? shards : counterShards,
-                firstMinute == 0 ? first : firstMinute,
-                presumedFirstMinute,
-                closed,
-                closing,
-                givenUpShards,
-                orderedRises,
-                offloaded);
+        return edited(day -> {
+            day.counterShards = counterShards == 0 ? shards : counterShards;
+            day.firstMinute = firstMinute == 0 ? first : firstMinute;
+        });
     }
 
     public int number() {
@@ -230,5 +204,39 @@ public record Day(
 
     public Schedule.Spending spending() {
         return new Schedule.Spending(number(), number(), plan.calibration().parameters());
+    }
+
+    private Day edited(Consumer<Edit> change) {
+        Edit edit = new Edit();
+        change.accept(edit);
+        return new Day(
+                edit.plan,
+                lateness,
+                earliness,
+                retentionDays,
+                edit.counterShards,
+                edit.firstMinute,
+                edit.presumedFirstMinute,
+                edit.closed,
+                edit.closing,
+                edit.givenUpShards,
+                edit.orderedRises,
+                edit.offloaded);
+    }
+
+    /** The components that can change. */
+    private final class Edit {
+        DayPlan plan = plan();
+        int counterShards = counterShards();
+        int firstMinute = firstMinute();
+        int presumedFirstMinute = presumedFirstMinute();
+        boolean closed = closed();
+
+        @Nullable
+        Publication closing = closing();
+
+        List<Integer> givenUpShards = givenUpShards();
+        List<Rise> orderedRises = orderedRises();
+        boolean offloaded = offloaded();
     }
 }

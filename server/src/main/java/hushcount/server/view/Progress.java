@@ -37,6 +37,17 @@ public record Progress(
     /** Such a clock leaps by days, as in a replay, and each release waits for every counter's disk. */
     private static final int MOST_MINUTES_AT_ONCE_ON_TEST_CLOCK = 720;
 
+    /**
+     * Why the cluster is halted. Several can hold at once, and abandoning the open days ends them all.
+     *
+     * <pre>
+     * hold          also ends when
+     * COPIED        the operator declares that the folders were moved
+     * UNVOUCHED     the same, or enough witnesses vouch
+     * UNBEGUN       the operator says that this is a first start, or RESTORED or a rollback takes its place
+     * UNCLAIMED     the operator claims the cluster, or restores it
+     * </pre>
+     */
     public enum Hold {
         /** The controller's folders are copies, and the originals may have used any secret that they hold. */
         COPIED,

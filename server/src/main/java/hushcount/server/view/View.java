@@ -64,7 +64,7 @@ public record View(long version, Topology topology, Schedule schedule, Progress 
         return progress.halted()
                 || !schedule.expired().isEmpty()
                 || !schedule.unrecordedDays().isEmpty()
-                || schedule.days().stream().anyMatch(day -> day.closing() != null);
+                || schedule.days().stream().anyMatch(day -> day.state().isArchived());
     }
 
     /** A cluster that waits to begin may have an earlier one's releases restored. */

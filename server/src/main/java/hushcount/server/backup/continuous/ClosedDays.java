@@ -80,8 +80,8 @@ final class ClosedDays {
     /** The newest first. */
     private static List<Day> retainedDays(View view) {
         return view.schedule().days().reversed().stream()
-                .filter(day ->
-                        day.closing() != null && day.number() >= view.schedule().firstRetainedDay())
+                .filter(day -> day.state().isArchived()
+                        && day.number() >= view.schedule().firstRetainedDay())
                 .toList();
     }
 

@@ -85,7 +85,9 @@ public record ClosedDay(Day day, int firstMinute) {
     }
 
     private Optional<Day> knownTo(ControllerState state) {
-        return state.schedule().day(day.number()).filter(listed -> listed.closing() != null);
+        return state.schedule()
+                .day(day.number())
+                .filter(listed -> listed.state().isArchived());
     }
 
     /** The restored budget tells it. Without that, only a day that began after its midnight does; else it is 0. */

@@ -46,7 +46,7 @@ public final class Handover {
 
     private static List<Integer> heldDays(View view, int shard, ShardDirectory folder, int allThroughDay) {
         return view.schedule().days().stream()
-                .filter(day -> day.closing() != null && shard < day.counterShards())
+                .filter(day -> day.state().isArchived() && shard < day.counterShards())
                 .filter(day ->
                         day.number() <= allThroughDay || day.givenUpShards().contains(shard))
                 .map(Day::number)

@@ -91,8 +91,9 @@ public record ShardDirectory(Path root) {
 
     /** The day on which a cluster was created again stays unrecorded for the budget, but its files are that cluster's own. */
     private static boolean isUnknown(int day, Schedule schedule) {
-        boolean own = schedule.day(day).filter(known -> known.closing() != null).isPresent()
-                && !schedule.lost().contains(day);
+        boolean own =
+                schedule.day(day).filter(known -> known.state().isArchived()).isPresent()
+                        && !schedule.lost().contains(day);
         return schedule.unrecordedDays().contains(day) && !own;
     }
 
