@@ -59,9 +59,10 @@ final class Backoff {
         failures++;
     }
 
-    void foundBusy(long now) {
+    /** @param pausedMillis the part of the pause that counts as over already */
+    void foundBusy(long now, long pausedMillis) {
         failed(now);
-        notBeforeMillis += answerMillis / 2;
+        notBeforeMillis += answerMillis / 2 - pausedMillis;
     }
 
     /** For a try that goes to a named leader. Only every other such try is hurried: stale hints can form a circle. */

@@ -156,9 +156,11 @@ final class ShardLane {
 
     /** The same, for a leader that had no room. */
     void retrySmaller(long now) {
+        // A leader that opens its slots holds a try for seconds. Repeating a small one at that pace costs it nothing.
+        long heldMillis = attempt != null && lastBatchEvents <= Pacer.WORTHWHILE_EVENTS ? now - attempt.sentMillis : 0;
         window.overflowed(lastBatchEvents);
         takeBackAttempt();
-        backoff.foundBusy(now);
+        backoff.foundBusy(now, heldMillis);
     }
 
     /** The replicas other than the guessed leader, in turn. Hints do not move the turn, so wrong ones hide nobody. */

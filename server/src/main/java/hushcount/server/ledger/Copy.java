@@ -42,6 +42,9 @@ final class Copy implements FeedServer.Source {
     /** After a power cut, a shard's nodes are ready within about this time of each other. */
     private static final long COLD_WINNER_NANOS = Duration.ofSeconds(8).toNanos();
 
+    /** Longer than an election takes while a majority is up. */
+    private static final long LEADERLESS_NANOS = Duration.ofMillis(1500).toNanos();
+
     final UpgradingMachine machine;
     final Replica replica;
     final Proposer proposer;
@@ -52,6 +55,7 @@ final class Copy implements FeedServer.Source {
     volatile LedgerShard shard;
 
     private long followedNanos;
+    private @Nullable Long knewLeaderNanos;
     private final RescueProof rescueProof = new RescueProof();
     private volatile @Nullable String conflict;
 
@@ -156,6 +160,17 @@ final class Copy implements FeedServer.Source {
             followedNanos = nowNanos - COLD_WINNER_NANOS;
         }
         return machine.isLarge() && nowNanos - followedNanos < COLD_WINNER_NANOS;
+    }
+
+    /**
+     * Whether the shard had a leader and now cannot elect one, as after a second fault. This copy will be ready before the nodes that come
+     * back, and has the time to open its slots until then. One thread must ask this often.
+     */
+    boolean hasLostItsLeader(long nowNanos) {
+        if (leader().isPresent() && machine.isLoaded()) {
+            knewLeaderNanos = nowNanos;
+        }
+        return knewLeaderNanos != null && nowNanos - knewLeaderNanos > LEADERLESS_NANOS;
     }
 
     /** The last snapshot holds on to them. The next is due only after more log, for which a disk that the rows have filled has no room. */

@@ -64,6 +64,9 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
 
         void copyEnded(int shard);
 
+        /** See {@link LoadOrder}. */
+        boolean loadsLater(int shard);
+
         void chunkAdded();
 
         /** The standing shows a new seal, whose sum a release waits for. */
@@ -123,6 +126,7 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
     /** Too little for any slot, until the node first divides its memory. */
     private volatile long slotAllowance = 1;
 
+    private volatile boolean areSlotsAwaited;
     private volatile boolean lacksDisk;
     /** What another thread has found wrong with the loaded state. */
     private volatile @Nullable IOException failure;
@@ -241,6 +245,19 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
         slotAllowance = bytes;
         if (state != null && changed) {
             state.judge.review();
+        }
+    }
+
+    /** Whether events or a hand-over wait for its slots, which then open as urgently as verdicts are given. */
+    void setSlotsAwaited(boolean awaited) {
+        areSlotsAwaited = awaited;
+    }
+
+    /** See {@link ShardFiles#setRoomToGrow}. */
+    void setRoomToGrow(double room) {
+        Loaded state = loaded;
+        if (state != null) {
+            state.files.setRoomToGrow(room);
         }
     }
 
@@ -386,6 +403,11 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
             outbox.restart(first.get().end(), null);
             takeOver(first.get());
         }
+    }
+
+    @Override
+    public boolean loadsLater() {
+        return surroundings.loadsLater(shard);
     }
 
     @Override
@@ -643,6 +665,11 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
         @Override
         public int firstKeptDay() {
             return firstKeptDay.get();
+        }
+
+        @Override
+        public boolean areSlotsAwaited() {
+            return areSlotsAwaited;
         }
 
         @Override

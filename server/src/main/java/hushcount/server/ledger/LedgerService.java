@@ -71,6 +71,7 @@ public final class LedgerService implements AutoCloseable {
     private final Backlogs backlogs;
     private final Heirs heirs;
     private final LeadRoom leadRoom;
+    private final LoadOrder loadOrder;
     private final LeaderFitness fitness;
     private final Worker upkeep;
     private final DiskGuard disk;
@@ -122,6 +123,7 @@ public final class LedgerService implements AutoCloseable {
                         .map(copy -> copy.machine.warmth())
                         .orElse(Heirs.Warmth.SMALL));
         leadRoom = new LeadRoom(env, capacity::slotBudgetBytes, this::leadNeeds);
+        loadOrder = new LoadOrder(env, this::leadsAtStart);
         // A node that would refuse all events is not fit to lead.
         fitness = new LeaderFitness(
                 env,
@@ -287,8 +289,19 @@ public final class LedgerService implements AutoCloseable {
 
     /** A preferred leader counts from its start, so that no other follower takes its memory first. */
     private boolean isHeir(Copy copy) {
-        return heirs.isOffered(copy.shard.id())
-                || copy.shard.placement().target().getFirst().equals(self);
+        return heirs.isOffered(copy.shard.id()) || isPreferred(copy.shard);
+    }
+
+    private boolean isPreferred(LedgerShard shard) {
+        return shard.placement().target().getFirst().equals(self);
+    }
+
+    private List<LoadOrder.Lead> leadsAtStart() {
+        return copies.values().stream()
+                .filter(copy -> isPreferred(copy.shard))
+                .map(copy -> new LoadOrder.Lead(
+                        copy.replica.status().role(), copy.machine.warmth() == Heirs.Warmth.WARMING))
+                .toList();
     }
 
     private boolean isSuccessor(Copy copy) {
@@ -299,6 +312,13 @@ public final class LedgerService implements AutoCloseable {
         measure();
         collectIfLeadersAreShort();
         leadRoom.review();
+        for (Copy copy : copies.values()) {
+            if (copy.hasLostItsLeader(env.nanoTime())) {
+                heirs.expect(copy.shard.id());
+            }
+            copy.machine.setSlotsAwaited(copy.replica.isLeader() || heirs.isOffered(copy.shard.id()));
+        }
+        machines.measureRoomToGrow();
         machines.divideMemory(capacity.slotBudgetBytes(), this::isHeir, this::isSuccessor, fitness.isAtEase());
         auditAlarm.save();
         long confirmedAtNanos = env.nanoTime() - cluster.age().toNanos();
@@ -315,6 +335,7 @@ public final class LedgerService implements AutoCloseable {
             copy.freeTrimmedRows();
         }
         replicas.follow(view);
+        loadOrder.review();
         upgrade.guardMemory(copies);
         lease.renew(confirmedAtNanos);
         leads.tend(view);
@@ -402,6 +423,14 @@ public final class LedgerService implements AutoCloseable {
 
         Surroundings(RaftHost raft) {
             this.raft = raft;
+        }
+
+        @Override
+        public boolean loadsLater(int shard) {
+            View view = cluster.current();
+            return view != null
+                    && view.topology().ledger(shard).filter(listed -> !isPreferred(listed)).isPresent()
+                    && loadOrder.followersWait();
         }
 
         @Override

@@ -35,6 +35,8 @@ final class ShardJudge {
 
         long slotAllowance();
 
+        boolean areSlotsAwaited();
+
         void findOlderIds(EventColumns events, int[] countedMinutes);
 
         FrozenCatalogues catalogues();
@@ -171,7 +173,7 @@ final class ShardJudge {
             Executor reader = switch (kind) {
                 case LOOK_UP -> threads.lookUps();
                 case AWAITED_OPENING -> threads.openings(true);
-                case SPARE_OPENING -> threads.openings(false);
+                case SPARE_OPENING -> threads.openings(owner.areSlotsAwaited() && !isWarm);
             };
             int spare = kind == Task.Kind.SPARE_OPENING ? 1 : 0;
             threads.spareOpeningCount.addAndGet(spare);

@@ -57,6 +57,11 @@ public interface ReplicatedMachine {
         return true;
     }
 
+    /** Whether the load of a large snapshot should leave the processor to the node's other groups for now. It must not stay true for long. */
+    default boolean loadsLater() {
+        return false;
+    }
+
     /**
      * Asked on any thread before another node's snapshot is copied, which will replace that much of the replica's files. While
      * it is false, the copy does not begin. Otherwise {@link #copyEnded} follows.

@@ -104,19 +104,19 @@ record DayLayout(Calibration calibration, long firstRun, List<Run> runs, List<Sl
         long imageBytes = slots.stream().mapToLong(SlotFiles::imageBytes).sum();
         return Math.max(
                 0,
-                tailBytes() - Math.max(limits.leastTailBytes(), (long) (imageBytes * tailShare(limits.tailFactor()))));
+                tailBytes() - Math.max(limits.leastTailBytes(), (long) (imageBytes * tailShare(limits.tailFactor(), limits.roomToGrow()))));
     }
 
     /** False once a heavy day is about a third over; see {@link #tailShare}. */
-    boolean hasMemoryToSpare() {
-        return tailShare(1) >= LONGEST_TAIL_SHARE;
+    boolean hasMemoryToSpare(Limits limits) {
+        return tailShare(1, limits.roomToGrow()) >= LONGEST_TAIL_SHARE;
     }
 
     /**
      * Heavy listeners fill a cluster's memory and disks only at midnight. Until then their tails may use the room that the
-     * images will grow into. Light listeners' state is small at any hour.
+     * images will grow into. A node that is full earlier has no such room. Light listeners' state is small at any hour.
      */
-    private double tailShare(int factor) {
+    private double tailShare(int factor, double roomToGrow) {
         if (!calibration.hasLargeCaps()) {
             return factor * TAIL_SHARE_UNDER_SMALL_CAPS;
         }
@@ -124,14 +124,14 @@ record DayLayout(Calibration calibration, long firstRun, List<Run> runs, List<Sl
                 .map(SlotFiles::pace)
                 .max(Comparator.comparingInt(Pace::minute))
                 .orElseThrow();
-        return Math.min(factor * LONGEST_TAIL_SHARE, TAIL_SHARE_AT_MIDNIGHT + newest.stillToCome() * LISTS_SHARE);
+        return Math.min(factor * LONGEST_TAIL_SHARE, TAIL_SHARE_AT_MIDNIGHT + Math.min(newest.stillToCome(), roomToGrow) * LISTS_SHARE);
     }
 
     /** About the most effects that a part of the range gets before its next checkpoint. */
     long longestTail(HashRange part, long imageBytes, Limits limits) {
         long leastBytes = Ranges.share(limits.leastTailBytes() + runBytes(limits), part, range());
         // The slot whose turn has come has waited twice as long as the average one.
-        return Math.max(leastBytes, (long) (2 * imageBytes * tailShare(limits.tailFactor()))) / usualEffectBytes();
+        return Math.max(leastBytes, (long) (2 * imageBytes * tailShare(limits.tailFactor(), limits.roomToGrow()))) / usualEffectBytes();
     }
 
     DayLayout withRun(Run run) {

@@ -41,7 +41,7 @@ record DayView(DayFolder folder, DayLayout layout, List<Piece> pending, long pen
                         range,
                         image.file().bodyBytes(),
                         sourceOf(image),
-                        layout.hasMemoryToSpare());
+                        layout.hasMemoryToSpare(limits));
         try (var replayer = new Replayer(slot, files.tailBytes() + pendingBytesOf(files))) {
 
             readTail(files, range, pending, true, replayer::add);

@@ -29,7 +29,7 @@ import java.util.stream.Stream;
  */
 public final class ShardFiles implements AutoCloseable {
     private final Path folder;
-    private final Limits limits;
+    private volatile Limits limits;
     private final SecureRandom random;
     private final Traffic traffic = new Traffic();
 
@@ -236,6 +236,11 @@ public final class ShardFiles implements AutoCloseable {
             writingRuns.unlock();
             upkeep.unlock();
         }
+    }
+
+    /** See {@link Limits#roomToGrow}. */
+    public void setRoomToGrow(double room) {
+        limits = limits.withRoomToGrow(room);
     }
 
     Limits limits() {

@@ -43,6 +43,11 @@ public final class Heirs {
         return made != null && made.lastNanos - made.warmsFromNanos >= 0;
     }
 
+    /** Has the copy warm up as for an offer, since it may soon have to lead without one. */
+    public void expect(int shard) {
+        noteOffer(shard, 0);
+    }
+
     boolean needsWarming(int shard) {
         return warmth.apply(shard) != Warmth.SMALL;
     }

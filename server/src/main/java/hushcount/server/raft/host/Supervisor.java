@@ -187,6 +187,7 @@ final class Supervisor {
                             List.of(backOff.multipliedBy(2), tuning.patience().dividedBy(2)));
                 }
             }
+            snapshotBeforeStop();
             boolean wasSound = run().isPresent() && damage().isEmpty();
             stopRun();
             if (wasSound) {
@@ -201,6 +202,19 @@ final class Supervisor {
             Thread.currentThread().interrupt();
         }
         finishOverride(done -> done.completeExceptionally(new IOException("the replica was closed")));
+    }
+
+    private void snapshotBeforeStop() throws InterruptedException {
+        RatisRun sound = run().filter(_ -> damage().isEmpty()).orElse(null);
+        if (sound != null) {
+            try {
+                Urgency.VERDICT.adopt();
+                parts.snapshotter().writeBeforeStop(sound);
+            } catch (IOException | RuntimeException e) {
+                LOGGER.debug("Group {} will replay its log after the next start", parts.link().groupId(), e);
+                stopRun();
+            }
+        }
     }
 
     /** A child is listed once one copy of its parent has split. Starting here without the seed would cost a restart. */

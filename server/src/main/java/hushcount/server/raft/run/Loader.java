@@ -127,7 +127,9 @@ public final class Loader {
         Semaphore turns = parts.restoreTurns();
         int needed = parts.snapshotter().describe().bytes() > LARGE_SNAPSHOT_BYTES ? 1 : 0;
         while (goesOn()) {
-            if ((urgency.get() != Urgency.BULK || needed == 0)
+            if (needed > 0 && driver.loadsLater()) {
+                Thread.sleep(heartbeat());
+            } else if ((urgency.get() != Urgency.BULK || needed == 0)
                     ? turns.tryAcquire(needed, heartbeat().toNanos(), TimeUnit.NANOSECONDS)
                     : takeTurnIfNobodyWaits(turns)) {
                 try {

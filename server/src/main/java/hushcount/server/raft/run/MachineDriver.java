@@ -111,6 +111,11 @@ public final class MachineDriver extends BaseStateMachine {
         return true;
     }
 
+    /** See {@link ReplicatedMachine#loadsLater}. */
+    boolean loadsLater() {
+        return machine.loadsLater();
+    }
+
     /** Whether the machine refused the last attempt to load it. */
     boolean isPutOff() {
         return putOff;

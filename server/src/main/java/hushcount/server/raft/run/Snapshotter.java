@@ -1,5 +1,6 @@
 package hushcount.server.raft.run;
 
+import java.util.concurrent.TimeUnit;
 import hushcount.env.Urgency;
 import hushcount.server.raft.Tuning;
 import hushcount.server.raft.log.EntryLog;
@@ -160,6 +161,24 @@ public final class Snapshotter {
             write(run.driver(), false);
         } finally {
             nodeTurn.release();
+        }
+    }
+
+    /**
+     * For an orderly stop. A snapshot of links spares the next start a replay, which is several times slower before the code is compiled.
+     * It is left out if the node's other replicas take too long over theirs.
+     */
+    public void writeBeforeStop(RatisRun run) throws IOException, InterruptedException {
+        MachineDriver driver = run.driver();
+        boolean isWorthIt = driver.decides()
+                && driver.keepsStateInFiles()
+                && run.log().weightBetween(files.snapshotLabel().index(), driver.appliedIndex()) > LEAST_GAIN_BYTES;
+        if (isWorthIt && mayFit() && nodeTurn.tryAcquire(tuning.purgeDelay().toNanos(), TimeUnit.NANOSECONDS)) {
+            try {
+                writeAsAsked(driver);
+            } finally {
+                nodeTurn.release();
+            }
         }
     }
 
