@@ -143,7 +143,9 @@ final class ThreeCopies implements AutoCloseable {
         }
 
         private void apply(byte[] bytes) {
-            JudgedEntry entry = JudgedEntry.decode(bytes);
+            List<JudgedEntry> decoded = new ArrayList<>();
+            time(Phase.APPLY, () -> decoded.add(JudgedEntry.decode(bytes)));
+            JudgedEntry entry = decoded.getFirst();
             time(
                     Phase.APPLY,
                     () -> committed

@@ -17,6 +17,10 @@ final class Capacity {
     /** The smallest events take about twice as many bytes in a log as in a table. */
     private static final int LOG_PER_MEMORY = 2;
 
+    private static final long HELD_BYTES_A_PROCESSOR = 128 << 20;
+    /** The log that waits for the snapshot, and the rows themselves if that comes early. */
+    private static final int DISK_PER_HELD_BYTE = 4;
+
     private final Environment env;
     private final DiskGuard disk;
     private final MemoryShares shares;
@@ -85,6 +89,15 @@ final class Capacity {
     /** All that open slots may take, what they hold included. Only leaders may use the last of it. */
     long slotBudgetBytes() {
         return memoryWith(0).roomBytes() + slotBytes.getAsLong() + shares.lentToLeaders();
+    }
+
+    /**
+     * What all outboxes may hold without writing it. That puts off snapshots, so it also bounds the log that a start must replay. Only
+     * a large machine replays fast enough, and it gives the memory back long before the slots need it.
+     */
+    long heldRowBytes() {
+        long room = Math.min(memoryWith(0).roomBytes() / 2, disk.roomBytes() / DISK_PER_HELD_BYTE);
+        return LedgerLimits.isLarge(env) ? Math.clamp(room, 0, env.processors() * HELD_BYTES_A_PROCESSOR) : 0;
     }
 
     /** What slots may have borrowed of the margin counts as free, so that they alone never make the node warn or refuse. */

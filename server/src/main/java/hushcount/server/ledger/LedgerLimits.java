@@ -22,6 +22,10 @@ public record LedgerLimits(
             new hushcount.server.ledger.protocol.Limits(1 << 10, 2 << 10, 4, 1 << 10));
 
     public static LedgerLimits of(Environment machine) {
-        return machine.processors() >= LARGE_PROCESSORS && machine.maxHeapBytes() >= LARGE_HEAP_BYTES ? LARGE : DEFAULT;
+        return isLarge(machine) ? LARGE : DEFAULT;
+    }
+
+    static boolean isLarge(Environment machine) {
+        return machine.processors() >= LARGE_PROCESSORS && machine.maxHeapBytes() >= LARGE_HEAP_BYTES;
     }
 }

@@ -307,7 +307,8 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
                 return NOT_APPLIED;
             }
             handOn(state, outcome.get());
-            state.judge.applied(entry, bytes.length, state.committed.commit(state.files.reading()));
+            int heapBytes = bytes.length + entry.days().stream().mapToInt(JudgedEntry.DayPart::effectBytes).sum();
+            state.judge.applied(entry, heapBytes, state.committed.commit(state.files.reading()));
             if (before.forgetsDayBy(state.committed.standing())) {
                 surroundings.listenersDropped(shard);
             }
@@ -329,8 +330,8 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
     public List<Part> erasablePartsOf(byte[] entry) {
         return !JudgedEntry.isOne(entry)
                 ? List.of()
-                : JudgedEntry.decode(entry).days().stream()
-                        .map(part -> new Part(part.day(), part.effects().offset(), part.effectBytes()))
+                : JudgedEntry.packsIn(entry).stream()
+                        .map(packs -> new Part(packs.day(), packs.offset(), packs.length()))
                         .toList();
     }
 
@@ -345,6 +346,11 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
     @Override
     public boolean keepsStateInFiles() {
         return true;
+    }
+
+    @Override
+    public long bytesSparedByWaiting() {
+        return outbox.bytesAwaitingTrim();
     }
 
     @Override

@@ -307,11 +307,13 @@ public final class LedgerService implements AutoCloseable {
             return UPKEEP_GAP;
         }
         leads.follow(view);
+        long heldRowBytes = capacity.heldRowBytes() / Math.max(1, copies.size());
         for (Copy copy : copies.values()) {
             copy.machine.keepFrom(
                     horizon.firstKeptDay(view, copy.shard.placement().members()));
             copy.outbox().retainFrom(Minutes.firstOf(view.schedule().firstRetainedDay()));
             copy.outbox().trimThrough(view.progress().durableMinute());
+            copy.outbox().holdUpTo(heldRowBytes);
             copy.freeTrimmedRows();
         }
         replicas.follow(view);

@@ -41,6 +41,14 @@ public interface ReplicatedMachine {
     }
 
     /**
+     * The bytes that a snapshot would write now, and need not write if it came a little later. A routine snapshot may wait for that.
+     * Asked often, and may overlap other calls.
+     */
+    default long bytesSparedByWaiting() {
+        return 0;
+    }
+
+    /**
      * Whether a snapshot's file is one of those. Its name must never be given to other content, on any node, and the machine must
      * check each part as it reads it. A restore then need not wait until it is read through, and a copy need not fetch it twice.
      * May overlap other calls.

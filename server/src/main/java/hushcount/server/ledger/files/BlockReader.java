@@ -55,6 +55,10 @@ final class BlockReader implements AutoCloseable {
         readContent(offset, target);
     }
 
+    DamagedFileException damage(String finding) {
+        return new DamagedFileException(path, finding);
+    }
+
     @Override
     public void close() throws IOException {
         input.close();
@@ -82,7 +86,7 @@ final class BlockReader implements AutoCloseable {
         MemorySegment.copy(blocks, JAVA_BYTE, at, encrypted, 0, BLOCK_BYTES);
         cipher.apply(encrypted, 0, BLOCK_BYTES, plain, 0);
         if (Crc.of(plain, 0, CONTENT_BYTES_A_BLOCK) != LittleEndian.getInt(plain, CONTENT_BYTES_A_BLOCK)) {
-            throw new DamagedFileException(path, "block " + block + " fails its checksum");
+            throw damage("block " + block + " fails its checksum");
         }
     }
 }

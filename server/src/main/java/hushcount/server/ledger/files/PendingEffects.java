@@ -39,7 +39,7 @@ final class PendingEffects {
             RunFilter known = filter;
             if (known == null && closed) {
                 known = new RunFilter(effects.mostCount());
-                known.add(effects);
+                known.addStretch(effects, effects.length());
                 filter = known;
             }
             return known == null || !search.stretchesIn(known).isEmpty();

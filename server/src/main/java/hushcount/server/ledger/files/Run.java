@@ -1,6 +1,7 @@
 package hushcount.server.ledger.files;
 
 import hushcount.server.ledger.files.PendingEffects.Piece;
+import hushcount.server.ledger.slot.EffectPacker;
 import hushcount.server.ledger.slot.Effects;
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
@@ -15,8 +16,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A file of consecutive effects, with one section for each slot, so that a slot's part is one read. The index lists the
- * sections' ranges and lengths. If a slot was halved meanwhile, the section of the whole comes before those of its halves.
+ * A file of consecutive effects in {@linkplain EffectPacker packs}, with one section for each slot, so that a slot's part is one read. The index lists the
+ * sections' ranges, and their lengths packed and unpacked. If a slot was halved meanwhile, the section of the whole comes before those of its halves.
  */
 final class Run {
     private final StoredFile file;
@@ -32,13 +33,16 @@ final class Run {
     static final class Section {
         final HashRange range;
         final long offset;
+        final long packedBytes;
+        /** Of its effects when they are unpacked. */
         final long bytes;
         /** Only a copy that looks ids up makes it: with the run, or else when the section is first read. */
         volatile @Nullable RunFilter filter;
 
-        Section(HashRange range, long offset, long bytes) {
+        Section(HashRange range, long offset, long packedBytes, long bytes) {
             this.range = range;
             this.offset = offset;
+            this.packedBytes = packedBytes;
             this.bytes = bytes;
         }
     }
@@ -59,33 +63,46 @@ final class Run {
         List<Section> sections = new ArrayList<>();
         var index = new ByteWriter();
         boolean isSearched = pieces.stream().anyMatch(Piece::hasFilter);
+        var packer = new EffectPacker();
         try (BlockWriter writer = folder.write(StoredFile.Kind.RUN)) {
             for (var slot : bySlot.entrySet()) {
-                long offset = writer.position();
-                for (Effects effects : slot.getValue()) {
-                    writer.write(effects.bytes(), effects.offset(), effects.length());
-                }
-                sections.add(new Section(slot.getKey(), offset, writer.position() - offset));
-                if (isSearched) {
-                    var filter = new RunFilter(slot.getValue().stream()
-                            .mapToLong(Effects::mostCount)
-                            .sum());
-                    slot.getValue().forEach(filter::add);
-                    sections.getLast().filter = filter;
-                }
-                Ranges.write(slot.getKey(), index);
-                index.writeVarint(writer.position() - offset);
+                Section section = writeSection(slot.getKey(), slot.getValue(), isSearched, packer, writer);
+                sections.add(section);
+                Ranges.write(section.range, index);
+                index.writeVarint(section.packedBytes).writeVarint(section.bytes);
             }
             return new Run(writer.finish(index.toByteArray()), sections);
         }
+    }
+
+    private static Section writeSection(
+            HashRange range, List<Effects> pieces, boolean makesFilter, EffectPacker packer, BlockWriter writer)
+            throws IOException {
+        long offset = writer.position();
+        long bytes = pieces.stream().mapToLong(Effects::length).sum();
+        RunFilter filter = makesFilter ? new RunFilter(bytes / Effects.LEAST_BYTES) : null;
+        var pack = new ByteWriter();
+        for (Effects piece : pieces) {
+            for (int first = piece.offset(), end; first < piece.end(); first = end) {
+                pack.clear();
+                end = packer.pack(piece, first, pack);
+                writer.write(pack.array(), 0, pack.size());
+                if (filter != null) {
+                    filter.addStretch(new Effects(piece.bytes(), first, end - first), pack.size());
+                }
+            }
+        }
+        var section = new Section(range, offset, writer.position() - offset, bytes);
+        section.filter = filter;
+        return section;
     }
 
     static Run open(DayFolder folder, StoredFile file) throws IOException {
         List<Section> sections = new ArrayList<>();
         try (BlockReader reader = folder.read(file)) {
             ByteReader index = reader.readIndex();
-            for (long offset = 0; index.hasRemaining(); offset += sections.getLast().bytes) {
-                sections.add(new Section(Ranges.read(index), offset, index.readVarlong()));
+            for (long offset = 0; index.hasRemaining(); offset += sections.getLast().packedBytes) {
+                sections.add(new Section(Ranges.read(index), offset, index.readVarlong(), index.readVarlong()));
             }
         }
         return new Run(file, sections);
@@ -124,33 +141,39 @@ final class Run {
                 to = filter.startOf(next + 1);
                 next = stretches.nextSetBit(next + 1);
             } while (next >= 0 && filter.startOf(next) - to <= Window.LARGEST_GAP_BYTES);
-            readBetween(folder, section.offset + from, section.offset + to, search::scan);
+            readBetween(folder, section.offset + from, section.offset + to, null, search::scan);
         }
     }
 
-    private void readBetween(DayFolder folder, long from, long to, Taker taker) throws IOException {
+    /** @param filter if there is one, it gets each pack as a stretch */
+    private void readBetween(DayFolder folder, long from, long to, @Nullable RunFilter filter, Taker taker)
+            throws IOException {
+        var packer = new EffectPacker();
+        byte[] unpacked = new byte[EffectPacker.MOST_UNPACKED_BYTES];
         try (BlockReader reader = folder.read(file)) {
             var window = new Window(reader, from, to);
-            // Asking for a byte more than is left reads on, behind the start of an effect that the window has cut.
-            while (window.show(window.limit - window.at + 1)) {
-                Effects whole = Effects.wholeBefore(window.limit, window.bytes, window.at);
-                taker.take(whole);
-                window.at = whole.end();
+            while (window.show(EffectPacker.HEAD_BYTES)) {
+                int length = EffectPacker.bytesOfPack(window.bytes, window.at);
+                if (length == 0 || !window.show(length)) {
+                    throw reader.damage("a pack of effects has an impossible length");
+                }
+                var effects = new Effects(unpacked, 0, packer.unpack(window.bytes, window.at, unpacked, 0));
+                window.at += length;
+                if (filter != null) {
+                    filter.addStretch(effects, length);
+                }
+                taker.take(effects);
             }
         }
     }
 
     /** @param makesFilter whether to leave the section with a filter, for look-ups to come */
     void read(DayFolder folder, Section section, boolean makesFilter, Taker taker) throws IOException {
-        if (!makesFilter || section.filter != null) {
-            readBetween(folder, section.offset, section.offset + section.bytes, taker);
-            return;
+        RunFilter made =
+                makesFilter && section.filter == null ? new RunFilter(section.bytes / Effects.LEAST_BYTES) : null;
+        readBetween(folder, section.offset, section.offset + section.packedBytes, made, taker);
+        if (made != null) {
+            section.filter = made;
         }
-        var filter = new RunFilter(section.bytes / Effects.LEAST_BYTES);
-        readBetween(folder, section.offset, section.offset + section.bytes, effects -> {
-            filter.add(effects);
-            taker.take(effects);
-        });
-        section.filter = filter;
     }
 }

@@ -1,6 +1,7 @@
 package hushcount.server.ledger.files;
 
 import hushcount.server.ledger.slot.Effects;
+import java.util.Arrays;
 import java.util.BitSet;
 
 /**
@@ -11,26 +12,25 @@ import java.util.BitSet;
  */
 final class RunFilter {
     private static final int IDS_A_PAIR = 12;
-    private static final int EFFECTS_A_STRETCH = 64;
 
     private final long[] words;
     /** In the order of the effects. */
     private final char[] fingerprints;
-    /** By stretch, the bytes of all earlier effects. */
-    private final int[] starts;
+    // By stretch, how many effects all earlier ones have, and how many bytes.
+    private int[] firstEffects = new int[2];
+    private int[] starts = new int[2];
 
+    private int stretchCount;
     private int count;
 
     RunFilter(long mostIds) {
         words = new long[2 * Math.toIntExact(mostIds / IDS_A_PAIR + 1)];
         fingerprints = new char[Math.toIntExact(mostIds)];
-        starts = new int[fingerprints.length / EFFECTS_A_STRETCH + 2];
     }
 
-    /** Takes the next effects. */
-    void add(Effects effects) {
+    /** Takes the effects of the next stretch, which is stored in so many bytes. */
+    void addStretch(Effects effects, int storedBytes) {
         int added = count;
-        int shift = starts[Math.ceilDiv(added, EFFECTS_A_STRETCH)] - effects.offset();
         for (int effect = effects.offset(); effect < effects.end(); added++) {
             long mixed = mix(effects.listenerHash(effect), effects.id(effect));
             int pair = pairOf(mixed);
@@ -38,9 +38,14 @@ final class RunFilter {
             words[pair + 1] |= bits(mixed >>> 24);
             fingerprints[added] = fingerprint(mixed);
             effect = effects.next(effect);
-            starts[added / EFFECTS_A_STRETCH + 1] = effect + shift;
         }
         count = added;
+        if (++stretchCount == starts.length) {
+            firstEffects = Arrays.copyOf(firstEffects, 2 * stretchCount);
+            starts = Arrays.copyOf(starts, 2 * stretchCount);
+        }
+        firstEffects[stretchCount] = count;
+        starts[stretchCount] = starts[stretchCount - 1] + storedBytes;
     }
 
     /** Sets the number of each stretch that may hold the id. */
@@ -50,7 +55,7 @@ final class RunFilter {
         if (((bits(mixed) & ~words[pair]) | (bits(mixed >>> 24) & ~words[pair + 1])) == 0) {
             for (int number = 0; number < count; number++) {
                 if (fingerprints[number] == fingerprint(mixed)) {
-                    stretches.set(number / EFFECTS_A_STRETCH);
+                    stretches.set(stretchOf(number));
                 }
             }
         }
@@ -59,6 +64,11 @@ final class RunFilter {
     /** In bytes from the first effect. For the stretch after the last it is the end of all. */
     int startOf(int stretch) {
         return starts[stretch];
+    }
+
+    private int stretchOf(int effectNumber) {
+        int found = Arrays.binarySearch(firstEffects, 0, stretchCount, effectNumber);
+        return found >= 0 ? found : -found - 2;
     }
 
     private static char fingerprint(long mixed) {

@@ -12,9 +12,9 @@ import org.jspecify.annotations.Nullable;
 /** The entry that a leader is filling as it judges. */
 final class Draft {
     /** One day's bytes. An epoch keeps those of the open day for its next draft, so they are neither cleared nor collected. */
-    record Buffers(ByteWriter effects, ByteWriter rows) {
+    record Buffers(ByteWriter effects, ByteWriter rows, ByteWriter packs) {
         Buffers() {
-            this(new ByteWriter(), new ByteWriter());
+            this(new ByteWriter(), new ByteWriter(), new ByteWriter());
         }
     }
 
@@ -102,7 +102,7 @@ final class Draft {
         return part == null ? Effects.NO_MARK : part.index.markOf(part.effects(), listenerHash, listenerTag, id);
     }
 
-    /** About the entry's size. */
+    /** About the entry's size before its effects are packed. */
     int bytes() {
         return rowBytes + otherEffectBytes + (lastPart == null ? 0 : lastPart.effects.size());
     }
@@ -113,13 +113,11 @@ final class Draft {
         List<JudgedEntry.DayPart> parts = days.stream()
                 .map(part -> new JudgedEntry.DayPart(part.day, part.rows.view(), part.effects()))
                 .toList();
-        byte[] entry = new JudgedEntry(position, advance, stamps, parts).encode();
-        List<JudgedEntry.DayPart> encoded = JudgedEntry.decode(entry).days();
-        for (int at = 0; at < days.size(); at++) {
-            Day part = days.get(at);
-            recent.add(position, part.day, encoded.get(at).effects(), part.index, part.bytesAhead);
+        for (Day part : days) {
+            var kept = new Effects(part.effects.toByteArray(), 0, part.effects.size());
+            recent.add(position, part.day, kept, part.index, part.bytesAhead);
         }
-        return entry;
+        return new JudgedEntry(position, advance, stamps, parts).encode(ofOpenDay.packs);
     }
 
     private @Nullable Day find(int day) {

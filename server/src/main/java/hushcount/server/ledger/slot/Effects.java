@@ -46,16 +46,6 @@ public record Effects(byte[] bytes, int offset, int length) {
         return new Effects(written.array(), 0, written.size());
     }
 
-    /** Those from the offset on that end at the limit or before it. */
-    public static Effects wholeBefore(int limit, byte[] bytes, int offset) {
-        var all = new Effects(bytes, offset, limit - offset);
-        int end = offset;
-        while (all.isWhole(end)) {
-            end = all.next(end);
-        }
-        return new Effects(bytes, offset, end - offset);
-    }
-
     /** False for an event that was refused, and only added to the tallies. */
     public static boolean isCounted(int mark) {
         return Play.isCounted(mark);

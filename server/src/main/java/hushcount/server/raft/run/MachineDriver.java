@@ -89,6 +89,11 @@ public final class MachineDriver extends BaseStateMachine {
         return machine.keepsStateInFiles();
     }
 
+    /** See {@link ReplicatedMachine#bytesSparedByWaiting}. */
+    long bytesSparedByWaiting() {
+        return machine.bytesSparedByWaiting();
+    }
+
     /** -1 unless it decides. */
     public long appliedIndex() {
         return decides ? applied.index() : SnapshotLabel.NONE.index();

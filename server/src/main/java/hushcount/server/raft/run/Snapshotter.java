@@ -29,6 +29,8 @@ import org.slf4j.LoggerFactory;
 public final class Snapshotter {
     private static final Logger LOGGER = LoggerFactory.getLogger(Snapshotter.class);
     private static final long LEAST_GAIN_BYTES = 1 << 20;
+    /** Waiting must save a fair part of all writes, to be worth the longer replay after a crash. */
+    private static final int MOST_LOG_A_SPARED_BYTE = 3;
 
     /** @param keepsForAbsent whether it waits until the entries after the index weigh {@link #keptBytes} */
     private record Purge(long index, long dueNanos, boolean keepsForAbsent) {}
@@ -136,7 +138,7 @@ public final class Snapshotter {
         if ((requested
                         || renewalRequested
                         || (driver.keepsStateInFiles()
-                                ? areLinksDue(logWeight)
+                                ? areLinksDue(logWeight, driver.bytesSparedByWaiting())
                                 : isDue(logWeight, limit.snapshotBytes())))
                 && !awaitsRoom()
                 && driver.appliedIndex() >= 0
@@ -231,7 +233,10 @@ public final class Snapshotter {
     }
 
     /** A snapshot of links costs little, and a start must replay all that follows it, on one thread for each group. */
-    private boolean areLinksDue(long logWeight) {
+    private boolean areLinksDue(long logWeight, long sparedByWaiting) {
+        if (!hurried && logWeight < MOST_LOG_A_SPARED_BYTE * sparedByWaiting) {
+            return false;
+        }
         return isDue(logWeight, 0)
                 || (logWeight > limit.jitter() * tuning.segmentsASnapshot() * tuning.segmentBytes() && mayFit());
     }

@@ -27,11 +27,13 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A file of consecutive chunks. It is filled and first read in memory, and then saved whole. Until a snapshot holds it,
+ * A file of consecutive chunks. It is filled and first read in memory, and saved whole if at all. Until a snapshot holds it,
  * the Raft log can make it again. One thread at a time changes it, while any may read. Its lock is never held
  * while the disk is waited for.
  *
@@ -63,7 +65,7 @@ final class ChunkSegment implements AutoCloseable {
     private int firstMinute;
     private int lastMinute;
     private long bytes;
-    /** Gives the file's checksum. Null while it is being filled. */
+    /** Gives the file's checksum. Null until it is to be saved. */
     private @Nullable CompletableFuture<Integer> saving;
 
     private boolean inSnapshot;
@@ -180,11 +182,20 @@ final class ChunkSegment implements AutoCloseable {
         return new SliceBytes(slice, 0, length);
     }
 
-    /** Ends the filling, and writes the file in the background. */
-    void save(Executor saver) {
+    /** Writes the file in the background, once other work has ended in any way. The filling must be over. */
+    CompletableFuture<?> saveAfter(CompletableFuture<?> earlier, Executor saver) {
         HugePages source = Objects.requireNonNull(memory);
         int length = (int) bytes;
-        saving = CompletableFuture.supplyAsync(() -> write(file, source, length), saver);
+        saving = earlier.handleAsync((_, _) -> write(file, source, length), saver);
+        return saving;
+    }
+
+    boolean isBeingSaved() {
+        return saving != null && !saving.isDone();
+    }
+
+    boolean isSaved() {
+        return saving != null && saving.state() == Future.State.SUCCESS;
     }
 
     /** Waits until the file is saved, and hands the memory on. Later reads go to the file. */
@@ -212,13 +223,18 @@ final class ChunkSegment implements AutoCloseable {
         return file.getFileName().toString();
     }
 
-    void delete() throws IOException {
-        close();
+    /** Hands its memory on, if it still has that. */
+    void delete(Consumer<HugePages> heir) throws IOException {
+        close(heir);
         Files.delete(file);
     }
 
     @Override
     public void close() throws IOException {
+        close(HugePages::close);
+    }
+
+    private void close(Consumer<HugePages> heir) throws IOException {
         if (saving != null) {
             saving.exceptionally(_ -> 0).join();
         }
@@ -226,7 +242,8 @@ final class ChunkSegment implements AutoCloseable {
         synchronized (this) {
             closed = true;
             opened = channel;
-            try (var _ = memory) {
+            if (memory != null) {
+                heir.accept(memory);
                 memory = null;
             }
         }

@@ -21,13 +21,12 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A replica's chunks, kept until the counters hold them durably. The latest two segments are in memory, where counters
+ * A replica's chunks, kept until the counters hold them durably. At least the latest two segments are in memory, where counters
  * that keep up read them. The directory is scratch space: every start fills it from a snapshot and the log.
  *
  * <p>Thread-safe. Changes hold the outbox's lock, and may wait for the disk with it. Reads never take it.
  */
 public final class Outbox implements AutoCloseable {
-    private static final int SEGMENT_BYTES = 8 << 20;
     /** While releases flow, a snapshot has about as many rows as the outbox. */
     private static final int BACKLOG_FACTOR = 4;
 
@@ -52,12 +51,12 @@ public final class Outbox implements AutoCloseable {
      */
     public record Reading(Relation relation, Cursor next, int child, List<Share> shares) {}
 
-    private final Environment env;
     private final Path directory;
     private @Nullable ChunkSegment writing;
-    /** The segments that still have their memory, oldest first. */
-    private final Deque<ChunkSegment> inMemory = new ArrayDeque<>();
+    private final SegmentMemory memory;
 
+    private boolean isTrimmedSinceSnapshot;
+    private volatile long bytesAwaitingTrim;
     private long bytesOnlyInSnapshot;
 
     private int firstMinuteOnlyInSnapshot = Integer.MAX_VALUE;
@@ -124,8 +123,9 @@ public final class Outbox implements AutoCloseable {
     }
 
     public Outbox(Environment env, Path directory) {
-        this.env = env;
         this.directory = directory;
+        memory = new SegmentMemory(
+                task -> env.threads("outbox-saver", Urgency.BULK).newThread(task).start());
     }
 
     /** Drops everything, and goes on from a cursor. The chunks before it are those of the sealed snapshot, if one is given. */
@@ -177,8 +177,7 @@ public final class Outbox implements AutoCloseable {
         if (writing == null || !writing.hasRoomFor(length)) {
             endSegment();
             writing =
-                    ChunkSegment.create(directory, chunk.header().from().seq()).fillingIn(memoryFor(length));
-            inMemory.add(writing);
+                    ChunkSegment.create(directory, chunk.header().from().seq()).fillingIn(memory.take(length));
             segments = new TreeMap<>(segments);
             segments.put(chunk.header().from().seq(), writing);
         }
@@ -195,6 +194,9 @@ public final class Outbox implements AutoCloseable {
     public synchronized LinkedSegments linkInto(Path snapshot) throws IOException {
         throwIfDamaged();
         endSegment();
+        memory.saveAll();
+        isTrimmedSinceSnapshot = false;
+        noteHeldBytes();
         bytesOnlyInSnapshot = 0;
         firstMinuteOnlyInSnapshot = Integer.MAX_VALUE;
         var linked = new LinkedSegments(snapshot, List.copyOf(chain.segments().values()), dueForCheck());
@@ -225,6 +227,20 @@ public final class Outbox implements AutoCloseable {
         return next;
     }
 
+    /** Lets so many bytes of rows stay in memory without a file, until a snapshot needs them. It starts with none. */
+    public synchronized void holdUpTo(long bytes) throws IOException {
+        memory.allow(bytes);
+        noteHeldBytes();
+    }
+
+    /**
+     * The rows that a snapshot would have to write now, and that the next trim is likely to take. From a trim until the next snapshot
+     * it is 0, since no better time will come. Never waits.
+     */
+    public long bytesAwaitingTrim() {
+        return bytesAwaitingTrim;
+    }
+
     /** Earlier rows are past the retention. A quiet shard would go on filling their segment, which could not be trimmed. */
     public synchronized void retainFrom(int minute) {
         firstRetainedMinute = minute;
@@ -233,23 +249,28 @@ public final class Outbox implements AutoCloseable {
         }
     }
 
-    /** Deletes the files that hold no rows after that minute. */
+    /** Deletes the files that hold no rows after that minute. Those far back in the queue for the disk are left to a later call. */
     public synchronized void trimThrough(int minute) throws IOException {
         chain.sums().trimThrough(minute);
-        for (Map.Entry<Long, ChunkSegment> entry : chain.segments().entrySet()) {
-            ChunkSegment oldest = entry.getValue();
-            if (oldest.lastMinute() > minute || oldest.equals(writing)) {
-                return;
-            }
+        List<ChunkSegment> needless = chain.segments().values().stream()
+                .takeWhile(segment -> segment.lastMinute() <= minute && !segment.equals(writing))
+                .takeWhile(segment -> !memory.isSlowToDelete(segment))
+                .toList();
+        if (needless.isEmpty()) {
+            return;
+        }
+        memory.freeSpare();
+        for (ChunkSegment oldest : needless) {
             chain = new Chain(
-                    new TreeMap<>(chain.segments().tailMap(entry.getKey(), false)), chain.end(), chain.sums());
-            inMemory.remove(oldest);
+                    new TreeMap<>(chain.segments().tailMap(oldest.firstSeq(), false)), chain.end(), chain.sums());
             if (oldest.isInSnapshot()) {
                 bytesOnlyInSnapshot += oldest.bytes();
                 firstMinuteOnlyInSnapshot = Math.min(firstMinuteOnlyInSnapshot, oldest.firstMinute());
             }
-            oldest.delete();
+            memory.delete(oldest);
         }
+        isTrimmedSinceSnapshot = true;
+        noteHeldBytes();
     }
 
     /**
@@ -261,7 +282,7 @@ public final class Outbox implements AutoCloseable {
     public synchronized boolean asksForSnapshot(long costBytes) {
         Cursor end = chain.end();
         boolean needed = snapshotHoldsExpiredRows()
-                || bytesOnlyInSnapshot > SEGMENT_BYTES + costBytes + BACKLOG_FACTOR * bytes();
+                || bytesOnlyInSnapshot > SegmentMemory.SEGMENT_BYTES + costBytes + BACKLOG_FACTOR * bytes();
         if (end == null || end.openMinute() == askedInMinute || !needed) {
             return false;
         }
@@ -324,7 +345,8 @@ public final class Outbox implements AutoCloseable {
         writing = null;
         bytesOnlyInSnapshot = 0;
         firstMinuteOnlyInSnapshot = Integer.MAX_VALUE;
-        inMemory.clear();
+        memory.close();
+        noteHeldBytes();
         for (ChunkSegment segment : closed.segments().values()) {
             segment.close();
         }
@@ -334,22 +356,14 @@ public final class Outbox implements AutoCloseable {
 
     private void endSegment() {
         if (writing != null) {
-            writing.save(task ->
-                    env.threads("outbox-saver", Urgency.BULK).newThread(task).start());
+            memory.add(writing);
+            noteHeldBytes();
             writing = null;
         }
     }
 
-    /** Reuses the older segment's memory, and so waits for a disk that has fallen two segments behind. */
-    private HugePages memoryFor(int length) throws IOException {
-        if (inMemory.size() > 1) {
-            HugePages used = inMemory.removeFirst().leaveMemory();
-            if (used.memory().byteSize() >= length) {
-                return used;
-            }
-            used.close();
-        }
-        return new HugePages(Math.ceilDiv(length, SEGMENT_BYTES) * (long) SEGMENT_BYTES);
+    private void noteHeldBytes() {
+        bytesAwaitingTrim = isTrimmedSinceSnapshot ? 0 : memory.heldBytes();
     }
 
     private void throwIfDamaged() throws DamagedFileException {

@@ -74,7 +74,7 @@ class RowMatchTest implements Request.Reply {
                 assertThat(leader.apply(entry)).isPresent();
                 leader.mailbox.remove().run();
                 for (JudgedEntry.DayPart part : JudgedEntry.decode(entry).days()) {
-                    logged.writeRaw(entry, part.effects().offset(), part.effectBytes());
+                    logged.writeRaw(part.effects().bytes(), part.effects().offset(), part.effectBytes());
                     keep(part.rows());
                 }
             }

@@ -28,6 +28,7 @@ public final class NumberList implements ReplicatedMachine, ErasableEntries {
     final AtomicBoolean failNextApply = new AtomicBoolean();
     volatile boolean putsOffLoad;
     volatile boolean failsReads;
+    volatile long sparedByWaiting;
 
     /** Is told each place and number that an apply or a restore puts to use. */
     public volatile BiConsumer<Integer, Long> onUse = (_, _) -> {};
@@ -123,6 +124,11 @@ public final class NumberList implements ReplicatedMachine, ErasableEntries {
     @Override
     public boolean keepsStateInFiles() {
         return stateFolder != null;
+    }
+
+    @Override
+    public long bytesSparedByWaiting() {
+        return sparedByWaiting;
     }
 
     @Override
