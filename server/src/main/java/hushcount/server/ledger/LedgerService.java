@@ -307,7 +307,7 @@ public final class LedgerService implements AutoCloseable {
             return UPKEEP_GAP;
         }
         leads.follow(view);
-        long heldRowBytes = capacity.heldRowBytes() / Math.max(1, copies.size());
+        long heldRowBytes = heldRowBytesOfACopy();
         for (Copy copy : copies.values()) {
             copy.machine.keepFrom(
                     horizon.firstKeptDay(view, copy.shard.placement().members()));
@@ -321,6 +321,13 @@ public final class LedgerService implements AutoCloseable {
         lease.renew(confirmedAtNanos);
         leads.tend(view);
         return UPKEEP_GAP;
+    }
+
+    /** Holding rows spares a sixth of all writes, but lengthens a restart. So it is only for a disk that cannot keep up otherwise. */
+    private long heldRowBytesOfACopy() {
+        return copies.values().stream().anyMatch(copy -> copy.outbox().hasOverloadedDisk())
+                ? capacity.heldRowBytes() / Math.max(1, copies.size())
+                : 0;
     }
 
     /** Garbage can take an eighth of the machine, and is no reason for a leader's slots to take turns. */

@@ -54,6 +54,7 @@ public final class Outbox implements AutoCloseable {
     private final Path directory;
     private @Nullable ChunkSegment writing;
     private final SegmentMemory memory;
+    private final SaveTimer saveTimer;
 
     private boolean isTrimmedSinceSnapshot;
     private volatile long bytesAwaitingTrim;
@@ -124,8 +125,10 @@ public final class Outbox implements AutoCloseable {
 
     public Outbox(Environment env, Path directory) {
         this.directory = directory;
-        memory = new SegmentMemory(
-                task -> env.threads("outbox-saver", Urgency.BULK).newThread(task).start());
+        saveTimer = new SaveTimer(env::nanoTime);
+        memory = new SegmentMemory(save -> env.threads("outbox-saver", Urgency.BULK)
+                .newThread(() -> saveTimer.time(save))
+                .start());
     }
 
     /** Drops everything, and goes on from a cursor. The chunks before it are those of the sealed snapshot, if one is given. */
@@ -225,6 +228,10 @@ public final class Outbox implements AutoCloseable {
             checkedSeq = next.firstSeq();
         }
         return next;
+    }
+
+    public boolean hasOverloadedDisk() {
+        return saveTimer.wasOverloadedLately();
     }
 
     /** Lets so many bytes of rows stay in memory without a file, until a snapshot needs them. It starts with none. */
