@@ -6,6 +6,7 @@ import hushcount.cli.api.Failure;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -48,6 +49,19 @@ public record Processes(List<ProcessHandle> handles) {
                 .sorted(Map.Entry.<String, Double>comparingByValue().reversed())
                 .map(kind -> "%s %.1f".formatted(kind.getKey(), kind.getValue()))
                 .collect(Collectors.joining(", "));
+    }
+
+    /** What they have sent to disks so far. It is 0 unless the system is Linux. */
+    public long writtenBytes() throws IOException {
+        String label = "write_bytes: ";
+        long bytes = 0;
+        for (ProcessHandle process : handles) {
+            Path counters = Path.of("/proc/" + process.pid() + "/io");
+            for (String line : Files.exists(counters) ? Files.readAllLines(counters) : List.<String>of()) {
+                bytes += line.startsWith(label) ? Long.parseLong(line.substring(label.length())) : 0;
+            }
+        }
+        return bytes;
     }
 
     /** Resident memory, mapped files included. */

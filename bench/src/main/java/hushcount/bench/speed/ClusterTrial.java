@@ -7,6 +7,7 @@ import hushcount.cli.api.Api;
 import hushcount.cli.api.Failure;
 import hushcount.cli.local.LocalCluster;
 import hushcount.cli.local.LocalNode;
+import hushcount.client.Event;
 import hushcount.client.HushcountClient;
 import hushcount.generator.Pace;
 import hushcount.generator.Traffic;
@@ -24,7 +25,10 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import javax.net.ssl.SSLSocketFactory;
 
 /** One fresh local cluster under a workload. Closing it stops the nodes and deletes their data. */
@@ -33,6 +37,9 @@ final class ClusterTrial implements AutoCloseable {
     private static final double SUSPICIOUS_LAG_SECONDS = 5;
     private static final Instant TEST_CLOCK = Instant.parse("2026-03-05T12:00:00Z");
     private static final Duration EXACT_RUN = Duration.ofSeconds(10);
+
+    /** The load goes on for some seconds more, and the checks follow. */
+    private static final int LATE_END_SECOND = 40;
 
     private final Workload workload;
     private final LocalCluster cluster;
@@ -104,6 +111,30 @@ final class ClusterTrial implements AutoCloseable {
         Figures figures = new Figures().put("serves_s", (System.nanoTime() - start) / 1e9);
         cluster.awaitSettled();
         return figures.put("settled_s", (System.nanoTime() - start) / 1e9);
+    }
+
+    /** Waits so that the workload will end late in a minute, when a restart has the most to do again. */
+    void awaitTimeForLateEnd() throws InterruptedException {
+        long endSecond = Instant.now().plus(workload.end()).getEpochSecond();
+        Thread.sleep(Duration.ofSeconds(Math.floorMod(LATE_END_SECOND - endSecond, 60)));
+    }
+
+    /** Kills all nodes, and times their start until events of every shard have verdicts. */
+    Figures timeCrashOfAll() throws InterruptedException {
+        cluster.nodes().forEach(node -> node.process().destroyForcibly());
+        Instant crash = Instant.now();
+        cluster.nodes().forEach(LocalNode::kill);
+        long start = System.nanoTime();
+        cluster.nodes().forEach(LocalNode::start);
+        HushcountClient client = clients.getFirst();
+        Map<String, String> fields = client.fields().stream().collect(Collectors.toMap(name -> name, _ -> "probe"));
+        var _ = client.send(IntStream.range(0, 1000)
+                        .mapToObj(number -> new Event("probe-" + number, "probe-" + number, crash, fields))
+                        .toList())
+                .join();
+        return new Figures()
+                .put("second_of_minute", crash.getEpochSecond() % 60)
+                .put("verdicts_s", (System.nanoTime() - start) / 1e9);
     }
 
     private void showLogs() {

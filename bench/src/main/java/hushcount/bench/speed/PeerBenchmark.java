@@ -61,6 +61,9 @@ public final class PeerBenchmark implements Callable<Integer> {
     @Option(names = "--cases", split = ",", description = "Any of ${COMPLETION-CANDIDATES}.")
     private List<Case> cases = List.of(Case.HUSHCOUNT, Case.FLINK, Case.CAPPED, Case.HTTP);
 
+    @Option(names = "--crash", description = "After a case's load, kill all nodes and time the next verdicts.")
+    private boolean crash;
+
     @Option(names = "--flink-parallelism", description = "Tasks for each of the job's two keyed steps.")
     private int parallelism = Math.ceilDiv(SpeedOptions.CORES, 2);
 
@@ -121,7 +124,11 @@ public final class PeerBenchmark implements Callable<Integer> {
 
     private JsonNode hushcount(Workload workload, Route route) throws IOException, InterruptedException {
         try (ClusterTrial trial = ClusterTrial.start(options, workload)) {
-            return trial.measure(route).json();
+            if (!crash) {
+                return trial.measure(route).json();
+            }
+            trial.awaitTimeForLateEnd();
+            return trial.measure(route).put("crash", trial.timeCrashOfAll()).json();
         }
     }
 

@@ -14,7 +14,7 @@ import java.time.Duration;
  *
  * @param senderCpu all of the sending process, less the generator's own work
  */
-public record Window(Score score, Duration serverCpu, Duration senderCpu, long serverBytes) {
+public record Window(Score score, Duration serverCpu, Duration senderCpu, long serverBytes, long writtenBytes) {
     private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(10);
     private static final Duration CATCH_UP_PATIENCE = Duration.ofSeconds(15);
     private static final Duration ANSWER_PATIENCE = Duration.ofMinutes(1);
@@ -28,7 +28,8 @@ public record Window(Score score, Duration serverCpu, Duration senderCpu, long s
                 end.score.since(start.score),
                 end.serverCpu.minus(start.serverCpu),
                 end.senderCpu.minus(start.senderCpu),
-                end.serverBytes);
+                end.serverBytes,
+                end.writtenBytes - start.writtenBytes);
     }
 
     /** Waits until all that was sent has its verdict; nothing more is sent after {@code lastSend}. */
@@ -58,7 +59,7 @@ public record Window(Score score, Duration serverCpu, Duration senderCpu, long s
                     "%4d s: %s, servers %.1f cores%n",
                     age.toSeconds(), score.since(before).describe(), cores);
         }
-        return new Window(score, serverCpu, Processes.THIS.cpu().minus(score.ownCpu()), servers.residentBytes());
+        return new Window(score, serverCpu, Processes.THIS.cpu().minus(score.ownCpu()), servers.residentBytes(), servers.writtenBytes());
     }
 
     private long events() {
@@ -76,6 +77,7 @@ public record Window(Score score, Duration serverCpu, Duration senderCpu, long s
                 .put("ack_p50_ms", score.latencyMillis(50))
                 .put("ack_p99_ms", score.latencyMillis(99))
                 .put("backlog", score.backlog())
+                .put("written_bytes_per_event", writtenBytes / Math.max(1, events()))
                 .put("memory_mb", serverBytes >> 20);
     }
 
