@@ -59,7 +59,12 @@ public record Window(Score score, Duration serverCpu, Duration senderCpu, long s
                     "%4d s: %s, servers %.1f cores%n",
                     age.toSeconds(), score.since(before).describe(), cores);
         }
-        return new Window(score, serverCpu, Processes.THIS.cpu().minus(score.ownCpu()), servers.residentBytes(), servers.writtenBytes());
+        return new Window(
+                score,
+                serverCpu,
+                Processes.THIS.cpu().minus(score.ownCpu()),
+                servers.residentBytes(),
+                servers.writtenBytes());
     }
 
     private long events() {

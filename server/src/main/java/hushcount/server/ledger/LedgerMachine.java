@@ -307,7 +307,10 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
                 return NOT_APPLIED;
             }
             handOn(state, outcome.get());
-            int heapBytes = bytes.length + entry.days().stream().mapToInt(JudgedEntry.DayPart::effectBytes).sum();
+            int heapBytes = bytes.length
+                    + entry.days().stream()
+                            .mapToInt(JudgedEntry.DayPart::effectBytes)
+                            .sum();
             state.judge.applied(entry, heapBytes, state.committed.commit(state.files.reading()));
             if (before.forgetsDayBy(state.committed.standing())) {
                 surroundings.listenersDropped(shard);

@@ -5,7 +5,6 @@ import hushcount.server.ledger.slot.Effects;
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
 import hushcount.wire.Stamp;
-import hushcount.wire.Varint;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -56,7 +56,8 @@ final class SegmentMemory implements AutoCloseable {
 
     /** Without spare memory it reuses a saved segment's, and so waits for a disk that has fallen two segments behind. */
     HugePages take(int length) throws IOException {
-        HugePages used = spare.isEmpty() && saved.size() > 1 ? saved.removeFirst().leaveMemory() : spare.poll();
+        HugePages used =
+                spare.isEmpty() && saved.size() > 1 ? saved.removeFirst().leaveMemory() : spare.poll();
         if (used != null && used.memory().byteSize() >= length) {
             return used;
         }

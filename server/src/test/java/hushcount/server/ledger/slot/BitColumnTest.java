@@ -33,7 +33,8 @@ class BitColumnTest {
 
     private int bytesOfRoundTrip(long varying, int count) {
         long common = random.nextLong();
-        long[] words = random.longs(count).map(bits -> common ^ (bits & varying)).toArray();
+        long[] words =
+                random.longs(count).map(bits -> common ^ (bits & varying)).toArray();
         byte[] bytes = new byte[START + BitColumn.HEAD_BYTES + (count + 1) * Long.BYTES];
         Arrays.fill(bytes, (byte) -1);
         int end = BitColumn.write(words, count, bytes, START);
