@@ -271,6 +271,24 @@ class DispatcherTest {
     }
 
     @Test
+    void aSmallTryThatItsLeaderHeldForSecondsGoesAgainAtOnce() {
+        Simulation sim = new Simulation(1, 3, 1, null);
+        sim.ledgers.busyShards.add(0);
+        sim.latencyMillis = _ -> 7000;
+        Submission submission = sim.send(10);
+        sim.run(6900);
+        sim.latencyMillis = _ -> 20;
+        long before = sim.eventsOnTheWire;
+
+        sim.run(200);
+
+        assertThat(sim.eventsOnTheWire - before).isEqualTo(10);
+        sim.ledgers.busyShards.clear();
+        sim.await(submission);
+        assertThat(sim.ledgers.counted).hasSize(10);
+    }
+
+    @Test
     void anOverloadedShardGetsBatchesThatItAnswersInTimeAndAFastOneLargeOnes() {
         Simulation sim = new Simulation(1, 3, 1, null);
         List<Integer> sizes = new ArrayList<>();

@@ -30,6 +30,7 @@ import org.slf4j.LoggerFactory;
 public final class Snapshotter {
     private static final Logger LOGGER = LoggerFactory.getLogger(Snapshotter.class);
     private static final long LEAST_GAIN_BYTES = 1 << 20;
+    private static final int SHORT_REPLAYS_A_SEGMENT = 8;
     /** Waiting must save a fair part of all writes, to be worth the longer replay after a crash. */
     private static final int MOST_LOG_A_SPARED_BYTE = 3;
 
@@ -174,7 +175,7 @@ public final class Snapshotter {
         MachineDriver driver = run.driver();
         boolean isWorthIt = driver.decides()
                 && driver.keepsStateInFiles()
-                && run.log().weightBetween(files.snapshotLabel().index(), driver.appliedIndex()) > LEAST_GAIN_BYTES;
+                && run.log().weightBetween(files.snapshotLabel().index(), driver.appliedIndex()) > tuning.segmentBytes() / SHORT_REPLAYS_A_SEGMENT;
         if (isWorthIt && mayFit() && nodeTurn.tryAcquire(tuning.purgeDelay().toNanos(), TimeUnit.NANOSECONDS)) {
             try {
                 writeAsAsked(driver);

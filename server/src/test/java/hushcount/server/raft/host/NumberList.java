@@ -27,6 +27,7 @@ public final class NumberList implements ReplicatedMachine, ErasableEntries {
     private final List<Long> numbers = new ArrayList<>();
     final AtomicBoolean failNextApply = new AtomicBoolean();
     volatile boolean putsOffLoad;
+    volatile boolean loadsLater;
     volatile boolean failsReads;
     volatile long sparedByWaiting;
 
@@ -114,6 +115,11 @@ public final class NumberList implements ReplicatedMachine, ErasableEntries {
     @Override
     public boolean mayLoad(Optional<Path> snapshot) {
         return !putsOffLoad;
+    }
+
+    @Override
+    public boolean loadsLater() {
+        return loadsLater;
     }
 
     @Override

@@ -1,5 +1,6 @@
 package hushcount.server.raft.host;
 
+import hushcount.server.raft.ReplicaStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.fixtures.Lengthy;
@@ -60,6 +61,34 @@ class StateFilesTest {
         group.stop("c");
         assertThat(isCheckedWhileRestoring("c")).isTrue();
         assertThat(group.files("c", "stopped")).isEmpty();
+    }
+
+    @Test
+    void anOrderlyStopLeavesNothingToReplay() {
+        group.write(1, TestGroup.LARGE / 2);
+        group.assertNothingLost();
+        long applied = group.status("c").appliedIndex();
+        ReplicaFiles files = filesOf("c");
+
+        group.stop("c");
+
+        assertThat(files.snapshotLabel().index()).isGreaterThanOrEqualTo(applied);
+    }
+
+    @Test
+    void aCopyThatLoadsLaterMakesAMajorityMeanwhile() {
+        group.stop("c");
+        NumberList machine = machine("c");
+        machine.loadsLater = true;
+        group.start("c", machine);
+        group.await("the gate", () -> group.status("c").role() == ReplicaStatus.Role.LOADING);
+        group.stop("b");
+
+        group.write(3, TestGroup.SMALL);
+        assertThat(machine.restoring).isNull();
+
+        machine.loadsLater = false;
+        group.assertNothingLost();
     }
 
     @ParameterizedTest
