@@ -136,6 +136,11 @@ public final class CounterService implements AutoCloseable {
         return driver.behindFor();
     }
 
+    /** Whether they are behind because a copy was loaded, as after a restart. */
+    public boolean isRecounting() {
+        return driver.isRecounting();
+    }
+
     /** Whether a copy reads its files. */
     public boolean isLoading() {
         return copies.all().stream().anyMatch(ShardCopy::isLoading);

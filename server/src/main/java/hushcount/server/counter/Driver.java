@@ -77,6 +77,11 @@ final class Driver implements AutoCloseable {
         return backlog.age();
     }
 
+    /** See {@link CountingBacklog#isRecount}. */
+    boolean isRecounting() {
+        return backlog.isRecount();
+    }
+
     void wake() {
         woken.set(true);
         worker.wake();
@@ -116,12 +121,13 @@ final class Driver implements AutoCloseable {
         List<Arrival> arrivals = pulls.takeArrivals();
         gathering.took(arrivals, now);
         backlog.roundBegins();
+        arrivals.forEach(arrival -> backlog.noteAnswer(arrival.from().shard(), arrival.isFull()));
         if (!wasWoken && !arrivals.isEmpty() && arrivals.stream().allMatch(Arrival::isMidMinute)) {
             lanes.forEachUnhurried(held, copy -> feed(copy, arrivals, view));
         } else {
             feedAndAdvance(held, arrivals, view);
         }
-        backlog.roundEnds(arrivals.stream().anyMatch(Arrival::isFull));
+        backlog.roundEnds();
         ReleasePause releasePause = new ReleasePause(env.currentTimeMillis());
         boolean wasInLull = inLull;
         pulls.renew(awake(held, releasePause), arrivals);
@@ -196,6 +202,7 @@ final class Driver implements AutoCloseable {
 
     private void recover(ShardCopy copy) {
         copy.recover(Objects.requireNonNull(views.current()), peerFiles);
+        backlog.noteLoadedCopy();
         recovering.remove(copy);
         views.reportSoon();
         wake();

@@ -6,14 +6,27 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** What this node's ledger copies and counters have yet to work off. */
 final class Backlogs {
-    /** Counters that have restarted recount a minute or two within this time, and that is no overload. */
-    private static final double COUNTERS_GRACE_SECONDS = 10;
-    /** How far they are behind is not known, so the pressure rises by one in this time, until they gain on the ledgers. */
-    private static final double COUNTERS_RAMP_SECONDS = 60;
+    /** Whatever the counters fall behind by, the next release is late by. */
+    private static final Ramp FOR_BURST = new Ramp(2, 6);
+
+    /** Counters that have restarted recount a minute or two within its grace, and that is no overload. */
+    private static final Ramp FOR_RECOUNT = new Ramp(10, 60);
+
+    /** A shorter backlog is slowed and over before an operator or the controller could help. */
+    private static final Duration COUNTERS_WORTH_TELLING = Duration.ofSeconds(10);
+
+    /** How far counters are behind is not known, only for how long. So after a grace the pressure rises, until they gain on the ledgers. */
+    private record Ramp(double graceSeconds, double secondsPerUnit) {
+        double pressureAfter(Duration behind) {
+            double lateSeconds = behind.toMillis() / 1e3 - graceSeconds;
+            return lateSeconds > 0 ? 1 + lateSeconds / secondsPerUnit : 0;
+        }
+    }
 
     /**
      * The pressures of one node that are over 1. See {@link Throttle}.
@@ -33,6 +46,7 @@ final class Backlogs {
     private volatile Map<Integer, CopyBacklog> measured = Map.of();
     private volatile long overdueBytes;
     private volatile Supplier<Duration> countersBehind = () -> Duration.ZERO;
+    private volatile BooleanSupplier countersRecount = () -> false;
 
     /** The supplier gives each copy's backlog by its shard. */
     Backlogs(Supplier<Map<Integer, CopyBacklog>> copies, MemoryShares shares) {
@@ -63,7 +77,8 @@ final class Backlogs {
         return pressure > 1 ? pressure : 0;
     }
 
-    void watchCounters(Supplier<Duration> behindFor) {
+    void watchCounters(Supplier<Duration> behindFor, BooleanSupplier areRecounting) {
+        countersRecount = areRecounting;
         countersBehind = behindFor;
     }
 
@@ -75,8 +90,7 @@ final class Backlogs {
     }
 
     private double countersPressure() {
-        double lateSeconds = countersBehind.get().toMillis() / 1e3 - COUNTERS_GRACE_SECONDS;
-        return lateSeconds > 0 ? 1 + lateSeconds / COUNTERS_RAMP_SECONDS : 0;
+        return (countersRecount.getAsBoolean() ? FOR_RECOUNT : FOR_BURST).pressureAfter(countersBehind.get());
     }
 
     /** Those that are over their limits, in words for the operator. */
@@ -91,7 +105,7 @@ final class Backlogs {
         if (checkpointsPressure() > 1) {
             lines.add("its ledgers have " + (overdueBytes >> 20) + " MiB of effects to checkpoint" + advice);
         }
-        if (countersPressure() > 1) {
+        if (countersBehind.get().compareTo(COUNTERS_WORTH_TELLING) > 0) {
             lines.add(
                     "its counters have been behind for " + countersBehind.get().toSeconds() + " s" + advice);
         }

@@ -211,8 +211,8 @@ public final class LedgerService implements AutoCloseable {
     }
 
     /** Events are slowed once the counters of most of a shard's nodes have been behind for long. */
-    public void watchCounters(Supplier<Duration> behindFor) {
-        backlogs.watchCounters(behindFor);
+    public void watchCounters(Supplier<Duration> behindFor, BooleanSupplier areRecounting) {
+        backlogs.watchCounters(behindFor, areRecounting);
     }
 
     /** See {@link NodeReport#backlogs}. */

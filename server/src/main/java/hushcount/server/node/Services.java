@@ -147,7 +147,7 @@ public final class Services implements AutoCloseable {
             files.onArrival(counter::wake);
             ledger.readCataloguesFrom(files);
             ledger.shareMemory(counter::residentBytes, counter::hasRoom);
-            ledger.watchCounters(counter::behindFor);
+            ledger.watchCounters(counter::behindFor, counter::isRecounting);
             controller = running.keep(new ControllerService(
                     env,
                     new Founding(genesis, permit, authority, env, env.processors()),

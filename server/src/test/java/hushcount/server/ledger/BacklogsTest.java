@@ -2,7 +2,6 @@ package hushcount.server.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import hushcount.fixtures.KnownBug;
 import hushcount.server.store.MemoryShares;
 import java.time.Duration;
 import java.util.Map;
@@ -14,9 +13,13 @@ class BacklogsTest {
     private static final CopyBacklog WITHIN_ITS_LIMIT = new CopyBacklog(0, 0, 90 << 20, 250 << 20);
 
     private static double pressureOfCountersBehindFor(int seconds) {
+        return nodeWithCountersBehindFor(seconds, false).pressures().wholeNode();
+    }
+
+    private static Backlogs nodeWithCountersBehindFor(int seconds, boolean recounting) {
         Backlogs backlogs = nodeWithCopies(0);
-        backlogs.watchCounters(() -> Duration.ofSeconds(seconds));
-        return backlogs.pressures().wholeNode();
+        backlogs.watchCounters(() -> Duration.ofSeconds(seconds), () -> recounting);
+        return backlogs;
     }
 
     @Test
@@ -26,9 +29,20 @@ class BacklogsTest {
     }
 
     @Test
-    @KnownBug(ids = "G15", shownBy = "the pressure of a burst")
     void aBurstIsSlowedBeforeItDelaysAReleaseBySeconds() {
-        assertThat(pressureOfCountersBehindFor(8)).as("the pressure of a burst").isGreaterThan(1);
+        assertThat(pressureOfCountersBehindFor(8))
+                .as("the pressure of a burst")
+                .isGreaterThanOrEqualTo(Throttle.HIGHEST_PRESSURE);
+        assertThat(nodeWithCountersBehindFor(8, false).describe()).isEmpty();
+    }
+
+    @Test
+    void aRecountSlowsEventsOnlyIfItLasts() {
+        assertThat(nodeWithCountersBehindFor(8, true).pressures().wholeNode()).isZero();
+
+        Backlogs lasting = nodeWithCountersBehindFor(30, true);
+        assertThat(lasting.pressures().wholeNode()).isStrictlyBetween(1.0, Throttle.HIGHEST_PRESSURE);
+        assertThat(lasting.describe()).singleElement().asString().contains("behind for 30 s");
     }
 
     @Test

@@ -7,6 +7,7 @@ import hushcount.privacy.noise.Publisher;
 import hushcount.privacy.noise.Salts;
 import hushcount.server.catalogue.PriceTables;
 import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +60,10 @@ public final class Plan {
     /** It serves until this thread asks again. Throws {@link IllegalStateException} while there are no {@link #prices}. */
     public Publisher publisher(Salts salts) {
         LinkedHashMap<Long, Publisher> recent = PUBLISHERS.get();
+        Map.Entry<Long, Publisher> last = recent.lastEntry();
+        if (last != null && last.getKey() == fingerprint) {
+            return last.getValue().under(salts);
+        }
         Publisher publisher = recent.computeIfAbsent(
                 fingerprint,
                 _ -> new Publisher(
