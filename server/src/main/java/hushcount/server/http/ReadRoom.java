@@ -39,6 +39,11 @@ final class ReadRoom implements Room {
     }
 
     @Override
+    public void takeShortTurn() {
+        await(exchange.reply()::takeShortTurn);
+    }
+
+    @Override
     public void admitLookUp(int keys) {
         await(() -> Thread.sleep(exchange.admitLookUp(keys)));
     }

@@ -8,8 +8,6 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpHeaderValue;
@@ -22,6 +20,7 @@ import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
 import org.eclipse.jetty.util.Callback;
 import org.eclipse.jetty.util.thread.Scheduler;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An answer on its way out. A small one is held back whole, so a failure can still replace it. A large one is sent in
@@ -29,7 +28,7 @@ import org.eclipse.jetty.util.thread.Scheduler;
  */
 final class Reply extends OutputStream {
     private static final int CHUNK_BYTES = 64 << 10;
-    private static final Duration FOR_TURN = Duration.ofSeconds(20);
+
     private static final Duration FOR_UNREAD_BODY = Duration.ofSeconds(10);
 
     /** RFC 9457. */
@@ -37,17 +36,19 @@ final class Reply extends OutputStream {
 
     private final Request request;
     private final Response response;
-    private final Semaphore turns;
+    private final Turns bulkTurns;
+    private final Turns shortTurns;
     private final ByteWriter held = new ByteWriter(512);
-    private boolean hasTurn;
+    private Turns.@Nullable Turn turn;
+    private boolean isTurnShort;
     private boolean broken;
     private boolean needsChunksIfLarge;
 
-    /** All bulk reads share the turns, and so leave some cores to ingest and releases */
-    Reply(Request request, Response response, boolean testCluster, Semaphore turns) {
+    Reply(Request request, Response response, boolean testCluster, Turns bulkTurns, Turns shortTurns) {
         this.request = request;
         this.response = response;
-        this.turns = turns;
+        this.bulkTurns = bulkTurns;
+        this.shortTurns = shortTurns;
         header("Cache-Control", "no-store");
         header("X-Content-Type-Options", "nosniff");
         if (testCluster) {
@@ -115,17 +116,28 @@ final class Reply extends OutputStream {
     /** Waits for a turn at bulk work. It is given up whenever the reader's connection is waited for. */
     void takeTurn() throws InterruptedException {
         Urgency.BULK.adopt();
-        hasTurn = hasTurn || turns.tryAcquire(FOR_TURN.toNanos(), TimeUnit.NANOSECONDS);
-        if (!hasTurn) {
-            throw Admission.busy();
+        if (isTurnShort) {
+            endTurn();
+        }
+        if (turn == null) {
+            turn = bulkTurns.take();
+        }
+    }
+
+    /** The same for a millisecond or two of work, which does not wait for bulk work. */
+    void takeShortTurn() throws InterruptedException {
+        if (turn == null) {
+            turn = shortTurns.take();
+            isTurnShort = true;
         }
     }
 
     void endTurn() {
-        if (hasTurn) {
-            hasTurn = false;
-            turns.release();
+        if (turn != null) {
+            turn.end();
         }
+        turn = null;
+        isTurnShort = false;
     }
 
     @Override
@@ -161,13 +173,18 @@ final class Reply extends OutputStream {
             Content.Sink.write(response, false, ByteBuffer.allocate(0));
             throw new IOException("a HEAD request needs no more of the answer");
         }
-        boolean hadTurn = hasTurn;
-        endTurn();
+        Turns.Turn given = turn;
+        turn = null;
+        if (given != null) {
+            given.end();
+        }
         Content.Sink.write(response, false, ByteBuffer.wrap(held.array(), 0, held.size()));
         held.clear();
-        if (hadTurn) {
-            turns.acquireUninterruptibly();
-            hasTurn = true;
+        try {
+            turn = given == null ? null : given.again();
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new Refusal(503, Router.STOPPING);
         }
     }
 

@@ -1,5 +1,6 @@
 package hushcount.server.http;
 
+import hushcount.env.Environment;
 import hushcount.env.Urgency;
 import hushcount.formats.input.BadInputException;
 import hushcount.server.admin.Refusal;
@@ -13,7 +14,6 @@ import java.lang.management.ThreadMXBean;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.eclipse.jetty.http.HttpHeader;
@@ -52,8 +52,8 @@ final class Router extends Handler.Abstract {
     private final TokenLimits limits;
     private final boolean testCluster;
     private final Lanes lanes;
-    private final Semaphore turns =
-            new Semaphore(Math.max(1, Runtime.getRuntime().availableProcessors() / 2), true);
+    private final Turns bulkTurns = newTurns();
+    private final Turns shortTurns = newTurns();
     private final ReadPace readPace = new ReadPace(Runtime.getRuntime().availableProcessors(), System.nanoTime());
     private final Histogram seconds;
 
@@ -80,19 +80,28 @@ final class Router extends Handler.Abstract {
                 .register(registry);
     }
 
+    private static Turns newTurns() {
+        return new Turns(
+                Runtime.getRuntime().availableProcessors(),
+                Environment.SYSTEM,
+                THREADS::getCurrentThreadCpuTime,
+                Thread::sleep);
+    }
+
     @Override
     public boolean handle(Request request, Response response, Callback callback) {
         long startNanos = System.nanoTime();
         // A connection is not idle while its request waits for the cluster. Stalled reads and writes still time out.
         request.addIdleTimeoutListener(_ -> false);
-        Reply reply = new Reply(request, response, testCluster, turns);
+        Reply reply = new Reply(request, response, testCluster, bulkTurns, shortTurns);
         String name = "other";
         try (reply) {
             String path = Objects.requireNonNullElse(request.getHttpURI().getDecodedPath(), "");
             Route route = find(request.getMethod(), path, reply);
             name = route.method() + " " + route.path();
-            (URGENT.contains(name) && readPace.admitsUrgent(startNanos) ? Urgency.RELEASE : Urgency.BULK).adopt();
-            answer(route, Objects.requireNonNull(route.match(path)), request, reply);
+            boolean inFlood = URGENT.contains(name) && !readPace.admitsUrgent(startNanos);
+            (URGENT.contains(name) && !inFlood ? Urgency.RELEASE : Urgency.BULK).adopt();
+            answer(route, Objects.requireNonNull(route.match(path)), request, reply, inFlood);
         } catch (Refusal refusal) {
             reply.problem(refusal.status(), String.valueOf(refusal.getMessage()));
         } catch (TokenLimits.Exceeded limit) {
@@ -135,7 +144,7 @@ final class Router extends Handler.Abstract {
         throw new Refusal(405, "This path takes only " + allowed + ".");
     }
 
-    private void answer(Route route, String segment, Request request, Reply reply)
+    private void answer(Route route, String segment, Request request, Reply reply, boolean inFlood)
             throws IOException, InterruptedException {
         RequestClass lane = route.lane();
         if (lane == null) {
@@ -152,16 +161,19 @@ final class Router extends Handler.Abstract {
         ReadLog.noteStart(request, route, bearer.name());
         limits.admitRead(token);
         Connection connection = request.getConnectionMetaData().getConnection();
+        boolean isPaced = false;
         try (Admission.Ticket ticket = lanes.of(lane).enter(token.name())) {
             connections.noteAdmitted(connection);
-            if (lane == RequestClass.READ) {
-                TimeUnit.NANOSECONDS.sleep(readPace.reserve(System.nanoTime()).toNanos());
+            isPaced = lane == RequestClass.READ;
+            if (isPaced) {
+                long now = System.nanoTime();
+                TimeUnit.NANOSECONDS.sleep((inFlood ? readPace.reserveInFlood(now) : readPace.reserve(now)).toNanos());
             }
             route.endpoint().answer(new Exchange(request, segment, reply, new Exchange.Caller(bearer, ticket, limits)));
         } finally {
             connections.noteAnswered(connection);
             long threadNanos = takeThreadNanos();
-            if (lane == RequestClass.READ) {
+            if (isPaced) {
                 readPace.charge(threadNanos);
             }
         }
@@ -179,7 +191,7 @@ final class Router extends Handler.Abstract {
     boolean handleJettyError(Request request, Response response, Callback callback) {
         int status = response.getStatus();
         Object message = HttpStatus.isClientError(status) ? request.getAttribute(ErrorHandler.ERROR_MESSAGE) : null;
-        Reply reply = new Reply(request, response, testCluster, turns);
+        Reply reply = new Reply(request, response, testCluster, bulkTurns, shortTurns);
         reply.problem(status, Objects.toString(message, HttpStatus.getMessage(status)));
         reply.send(callback);
         return true;

@@ -144,6 +144,7 @@ public final class Listings {
         }
         Optional<Stream<Reading>> merged =
                 n <= CounterReader.MOST_TOP_ROWS ? charts.largest(stop, filter, n) : Optional.empty();
+        merged.ifPresent(_ -> room.takeShortTurn());
         return merged.orElseGet(() -> rankedByCounters(stop, selection, filter, n));
     }
 

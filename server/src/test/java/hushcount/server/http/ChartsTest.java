@@ -123,6 +123,20 @@ class ChartsTest extends WithStagedNode {
         assertSameWithoutCounters(READERS.getFirst(), stop, artist, null);
     }
 
+    @Test
+    void afterAFloodTheNextReleasesFirstRankingWaitsForItsMerge() throws Exception {
+        Selection artist = SELECTIONS.get(2);
+        for (int rows = 60; rows < 180; rows += 8) {
+            askOften(stop(StagedController.LATEST - 1, 0), artist, rows);
+        }
+        Stop next = stop(StagedController.LATEST, 0);
+        node.counters.pagesFlow = CompletableFuture.failedFuture(new Refusal(503, "The merge has failed."));
+
+        assertThat(ask(newAccess(), READERS.getFirst(), next, artist, null, 70)).contains("Artist 8");
+        assertThatThrownBy(() -> ask(busy, READERS.getFirst(), next, artist, null, 70))
+                .isInstanceOf(Refusal.class);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {0, 60})
     void aMergedReleaseAnswersNewQuestionsByteForByteWithoutTheCounters(int periodMinutes) throws Exception {

@@ -42,6 +42,9 @@ public final class Charts {
 
     private static final int RANKINGS_THAT_PASS_A_MERGE = 8;
 
+    /** In a flood none passes: their scans would cost the counters several times as much as the merge, just as the release comes out. */
+    private static final int QUESTIONS_OF_FLOOD = 100;
+
     /** The head and the whole. */
     private static final int FREE_MERGES = 2;
 
@@ -130,7 +133,10 @@ public final class Charts {
         }
 
         Optional<Stream<Reading>> largest(int n) {
-            if (wantsWhole() && !isWholeReady() && demand.passedMerge.incrementAndGet() <= RANKINGS_THAT_PASS_A_MERGE) {
+            if (wantsWhole()
+                    && !isWholeReady()
+                    && !hasReached(Demand::questions, QUESTIONS_OF_FLOOD)
+                    && demand.passedMerge.incrementAndGet() <= RANKINGS_THAT_PASS_A_MERGE) {
                 var _ = merging(true)
                         .thenApply(chart -> chart.filter(_ -> needsIndex()).map(this::indexing));
                 return Optional.empty();

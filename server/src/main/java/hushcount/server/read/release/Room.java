@@ -26,6 +26,9 @@ public interface Room {
     /** Waits for one of the cores that large reads share. */
     void takeTurn();
 
+    /** Waits for a turn at a little work that needs no counter. Those who have waited for the same merge all come to it at once. */
+    default void takeShortTurn() {}
+
     /** Counts a look-up of so many keys that the analyst chose against her token's limits, which may make it wait. */
     default void admitLookUp(int keys) {}
 }

@@ -1,0 +1,75 @@
+package hushcount.server.http;
+
+import hushcount.env.Clock;
+import java.time.Duration;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+
+/**
+ * Lets only a few threads at a time do one kind of work for readers, on at most half of a node's cores. On a single core the next in line
+ * first rests for as long as the others have worked. None of this needs threads' priorities, which a node may not be allowed to set.
+ */
+final class Turns {
+    private static final Duration FOR_TURN = Duration.ofSeconds(20);
+
+    /** So one analyst's questions seldom rest. */
+    private static final Duration BURST = Duration.ofMillis(400);
+
+    interface Sleeper {
+        void sleep(Duration time) throws InterruptedException;
+    }
+
+    private final Clock clock;
+    private final LongSupplier threadNanos;
+    private final Sleeper sleeper;
+    private final Semaphore free;
+    private final ProcessorShare share;
+    private final boolean hasOneCore;
+
+    /** It belongs to the thread that took it. */
+    final class Turn {
+        private final long beganThreadNanos = threadNanos.getAsLong();
+
+        void end() {
+            share.charge(threadNanos.getAsLong() - beganThreadNanos);
+            free.release();
+        }
+
+        /** Another turn for the same work, after this one has ended. Work that has begun is not refused. */
+        Turn again() throws InterruptedException {
+            free.acquire();
+            return begin();
+        }
+    }
+
+    /** @param threadNanos the processor time of the thread that asks */
+    Turns(int cores, Clock clock, LongSupplier threadNanos, Sleeper sleeper) {
+        this.clock = clock;
+        this.threadNanos = threadNanos;
+        this.sleeper = sleeper;
+        hasOneCore = cores == 1;
+        free = new Semaphore(Math.max(1, cores / 2), true);
+        share = new ProcessorShare(cores, BURST, clock.nanoTime());
+    }
+
+    Turn take() throws InterruptedException {
+        if (!free.tryAcquire(FOR_TURN.toNanos(), TimeUnit.NANOSECONDS)) {
+            throw Admission.busy();
+        }
+        return begin();
+    }
+
+    private Turn begin() throws InterruptedException {
+        try {
+            Duration rest = share.reserve(0, clock.nanoTime());
+            if (hasOneCore && rest.isPositive()) {
+                sleeper.sleep(rest);
+            }
+        } catch (InterruptedException e) {
+            free.release();
+            throw e;
+        }
+        return new Turn();
+    }
+}
