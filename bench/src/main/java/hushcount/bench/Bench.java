@@ -7,6 +7,7 @@ import hushcount.bench.accuracy.QuestionsBenchmark;
 import hushcount.bench.audit.AuditBenchmark;
 import hushcount.bench.audit.LookUpTiming;
 import hushcount.bench.client.ClientBenchmark;
+import hushcount.bench.connector.ConnectorBenchmark;
 import hushcount.bench.counter.CounterBenchmark;
 import hushcount.bench.day.DayBenchmark;
 import hushcount.bench.faults.FaultsBenchmark;
@@ -38,6 +39,7 @@ import picocli.CommandLine.ScopeType;
             // One a line.
             CounterBenchmark.class,
             ClientBenchmark.class,
+            ConnectorBenchmark.class,
             AccuracyBenchmark.class,
             AuditBenchmark.class,
             DayBenchmark.class,

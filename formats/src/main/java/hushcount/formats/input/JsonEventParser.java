@@ -45,13 +45,13 @@ public final class JsonEventParser {
 
     private final EventLayout layout;
     private final ParsedEvent event;
-    private final FlatObjects flat;
+    private final PlainObjects plain;
     private JsonParser parser = newParser(FACTORY);
 
     public JsonEventParser(EventLayout layout) {
         this.layout = layout;
         event = new ParsedEvent(layout);
-        flat = new FlatObjects(layout);
+        plain = new PlainObjects(layout);
     }
 
     public ParsedEvent parse(byte[] record) {
@@ -77,7 +77,7 @@ public final class JsonEventParser {
         }
         try {
             try {
-                if (layout.listsKeys() || !flat.read(bytes, from, to, event)) {
+                if (layout.listsKeys() || !plain.read(bytes, from, to, event)) {
                     event.begin(line);
                     event.setRaw(bytes, start, to);
                     readRecord(bytes, from, to);

@@ -32,6 +32,7 @@ public final class TimeFormat {
     /** A double that is printed in full, such as 1.7727732E9, is at least this precise. A spreadsheet keeps 6 digits. */
     private static final BigDecimal COARSEST_MILLIS = BigDecimal.valueOf(100_000);
 
+    private static final int MOST_DIGITS_OF_MILLIS = 13;
     private static final int FIRST_FULL_YEAR = 1000;
     private static final ZonedDateTime SAMPLE = ZonedDateTime.parse("2026-03-24T17:00:00Z[Europe/London]");
 
@@ -114,6 +115,28 @@ public final class TimeFormat {
         if (millis != Rfc3339.MALFORMED) {
             return millis;
         }
+        millis = unit == null || pattern != null ? Rfc3339.MALFORMED : fromWholeNumber(bytes, length, unit);
+        return millis != Rfc3339.MALFORMED ? millis : parseOtherMillis(bytes, length);
+    }
+
+    /** A short cut for the usual number. All others are {@link Rfc3339#MALFORMED} here, and {@link #fromNumber} judges them. */
+    private static long fromWholeNumber(byte[] bytes, int length, Unit unit) {
+        long millis = 0;
+        int digitsOfMillis = length + unit.digitsToMillis;
+        if (digitsOfMillis > MOST_DIGITS_OF_MILLIS) {
+            return Rfc3339.MALFORMED;
+        }
+        for (int at = 0; at < Math.max(length, digitsOfMillis); at++) {
+            int digit = at < length ? bytes[at] - '0' : 0;
+            if (digit < 0 || digit > 9) {
+                return Rfc3339.MALFORMED;
+            }
+            millis = at < digitsOfMillis ? 10 * millis + digit : millis;
+        }
+        return millis >= YEAR_2000.longValue() && millis < YEAR_2200.longValue() ? millis : Rfc3339.MALFORMED;
+    }
+
+    private long parseOtherMillis(byte[] bytes, int length) {
         String text = new String(bytes, 0, length, UTF_8);
         long local = Rfc3339.parseMillis(bytes, length, false);
         if (pattern != null) {

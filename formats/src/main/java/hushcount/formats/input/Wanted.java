@@ -1,11 +1,13 @@
 package hushcount.formats.input;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.HashMap;
 import java.util.Map;
 
 /** The names wanted in one object, or the indexes in one array. */
 public final class Wanted {
-    private static final Wanted NOTHING = new Wanted();
+    static final Wanted NOTHING = new Wanted();
 
     private final Map<String, Wanted> inside = new HashMap<>();
     int source = EventLayout.UNREAD;
@@ -14,6 +16,11 @@ public final class Wanted {
 
     public Wanted named(String name) {
         return inside.getOrDefault(name, NOTHING);
+    }
+
+    /** The same for a name in UTF-8. */
+    Wanted named(byte[] bytes, int from, int to) {
+        return inside.isEmpty() ? NOTHING : named(new String(bytes, from, to - from, UTF_8));
     }
 
     public Wanted at(long index) {

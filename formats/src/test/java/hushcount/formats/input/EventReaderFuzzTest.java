@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
@@ -79,14 +80,33 @@ class EventReaderFuzzTest {
 
     @Test
     void aDamagedFlatLineReadsTheSameWhenJacksonHasToReadIt() {
-        JsonEventParser parser = new JsonEventParser(LAYOUT);
-        String flat = json("\"a\u00c3\u00a9 long enough\", \"x\" : 105,\"y\":0");
+        assertSameWhenJacksonReads(LAYOUT, json("\"a\u00c3\u00a9 long enough\", \"x\" : 105,\"y\":0"));
+    }
+
+    @Test
+    void aDamagedNestedLineReadsTheSameWhenJacksonHasToReadIt() {
+        var layout = new EventLayout(
+                List.of("track"),
+                Map.of("user", List.of("who.id", "id"), "track", List.of("what.1.id")),
+                List.of(Condition.oneOf("live", List.of("true"))),
+                TimeFormat.RFC_3339,
+                true);
+        assertSameWhenJacksonReads(layout, """
+                {"event_id":71,"who":{"id":null,"seen":[ ],"at":-0.25},"id":"u1","live":true,"what":[{},\
+                {"id":"t1","x":[false, null,10]}], "time":"2026-03-06T05:00:07Z","note":"a text that takes some of the blows"}""");
+    }
+
+    private static void assertSameWhenJacksonReads(EventLayout layout, String plain) {
+        JsonEventParser parser = new JsonEventParser(layout);
+        byte[] whole = plain.getBytes(ISO_8859_1);
+        assertThat(new PlainObjects(layout).read(whole, 0, whole.length, new ParsedEvent(layout)))
+                .isTrue();
         int events = 0;
         for (int seed = 0; seed < 4 * SEEDS; seed++) {
-            String line = damage(flat, new Random(seed));
+            String line = damage(plain, new Random(seed));
             String read = outcome(parser.parse(line.getBytes(ISO_8859_1)));
-            String nested = "{\"z\":[]," + line.substring(1);
-            assertThat(outcome(parser.parse(nested.getBytes(ISO_8859_1))))
+            String withEscape = "{\"z\\n\":0," + line.substring(1);
+            assertThat(outcome(parser.parse(withEscape.getBytes(ISO_8859_1))))
                     .as("seed %d", seed)
                     .isEqualTo(read);
             events += read.isEmpty() ? 0 : 1;
@@ -95,6 +115,9 @@ class EventReaderFuzzTest {
     }
 
     private static String outcome(ParsedEvent event) {
+        if (event.isSkipped()) {
+            return "skipped";
+        }
         return event.problem() != null
                 ? ""
                 : event.eventId() + "|" + event.user() + "|" + event.field(0) + "|" + event.timeMillis();

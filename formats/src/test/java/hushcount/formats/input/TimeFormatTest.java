@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hushcount.formats.input.TimeFormat.Unit;
+import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
@@ -29,6 +30,25 @@ class TimeFormatTest {
             ZoneOffset offset = ZoneOffset.ofTotalSeconds(60 * random.nextInt(-1080, 1081));
             String text = DateTimeFormatter.ISO_OFFSET_DATE_TIME.format(time.atOffset(offset));
             assertThat(Rfc3339.parseMillis(text)).as(text).isEqualTo(time.toEpochMilli());
+        }
+    }
+
+    @Test
+    void aWholeNumberReadsAsItDoesWithAPoint() {
+        Random random = new Random(1);
+        for (int i = 0; i < 20_000; i++) {
+            String digits = "0".repeat(i % 2) + (random.nextLong() >>> random.nextInt(1, 40));
+            for (Unit unit : Unit.values()) {
+                assertThat(outcome(digits, unit)).as("%s %s", digits, unit).isEqualTo(outcome(digits + ".0", unit));
+            }
+        }
+    }
+
+    private static String outcome(String text, Unit unit) {
+        try {
+            return parse(text, unit, null, null).toString();
+        } catch (DateTimeException refusal) {
+            return "refused";
         }
     }
 

@@ -3,7 +3,6 @@ package hushcount.cli.kafka.registry;
 import static java.time.ZoneOffset.UTC;
 
 import hushcount.formats.input.Wanted;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -22,12 +21,10 @@ import org.apache.avro.io.BinaryDecoder;
 import org.apache.avro.io.DecoderFactory;
 import org.apache.avro.util.Utf8;
 import tools.jackson.core.JsonGenerator;
-import tools.jackson.core.ObjectWriteContext;
-import tools.jackson.core.json.JsonFactory;
 
 /** Avro's own JSON wraps each union's value in its type's name, and leaves times as numbers of unknown units. */
 final class AvroTranscoder implements Transcoder {
-    private static final JsonFactory JSON = new JsonFactory();
+
     private static final int MOST_DECIMAL_BITS = 4096;
 
     private final Schema root;
@@ -41,17 +38,14 @@ final class AvroTranscoder implements Transcoder {
     @Override
     public byte[] toJson(byte[] record, int from, Wanted wanted) throws IOException {
         BinaryDecoder in = DecoderFactory.get().binaryDecoder(record, from, record.length - from, null);
-        ByteArrayOutputStream json = new ByteArrayOutputStream();
-        try (JsonGenerator out = JSON.createGenerator(ObjectWriteContext.empty(), json)) {
-            copy(root, wanted, in, out);
-        }
+        byte[] json = RecordJson.of(out -> copy(root, wanted, in, out));
         if (!in.isEnd()) {
             throw new IOException("more follows its last field");
         }
-        return json.toByteArray();
+        return json;
     }
 
-    private static void copy(Schema schema, Wanted wanted, BinaryDecoder in, JsonGenerator out) throws IOException {
+    private void copy(Schema schema, Wanted wanted, BinaryDecoder in, JsonGenerator out) throws IOException {
         if (wanted.isNothing()) {
             AvroSkipper.skip(schema, in);
             out.writeNull();
@@ -61,8 +55,14 @@ final class AvroTranscoder implements Transcoder {
             case RECORD -> {
                 out.writeStartObject();
                 for (Schema.Field field : schema.getFields()) {
-                    out.writeName(field.name());
-                    copy(field.schema(), wanted.named(field.name()), in, out);
+                    Wanted inside = wanted.named(field.name());
+                    // A message about a missing field lists the outermost names.
+                    if (inside.isNothing() && !isRoot(schema)) {
+                        AvroSkipper.skip(field.schema(), in);
+                    } else {
+                        out.writeName(field.name());
+                        copy(field.schema(), inside, in, out);
+                    }
                 }
                 out.writeEndObject();
             }
@@ -90,8 +90,13 @@ final class AvroTranscoder implements Transcoder {
         }
     }
 
+    @SuppressWarnings("ReferenceEquality") // Schemas compare field by field.
+    private boolean isRoot(Schema schema) {
+        return schema == root;
+    }
+
     /** As an object of the wanted indexes, which the options reach in the same way. */
-    private static void copyArray(Schema items, Wanted wanted, BinaryDecoder in, JsonGenerator out) throws IOException {
+    private void copyArray(Schema items, Wanted wanted, BinaryDecoder in, JsonGenerator out) throws IOException {
         out.writeStartObject();
         long index = 0;
         for (long count = in.readArrayStart(); count > 0; count = in.arrayNext()) {
@@ -107,7 +112,7 @@ final class AvroTranscoder implements Transcoder {
         out.writeEndObject();
     }
 
-    private static void copyMap(Schema values, Wanted wanted, BinaryDecoder in, JsonGenerator out) throws IOException {
+    private void copyMap(Schema values, Wanted wanted, BinaryDecoder in, JsonGenerator out) throws IOException {
         out.writeStartObject();
         for (long left = in.readMapStart(); left > 0; left = left > 1 ? left - 1 : in.mapNext()) {
             String key = in.readString();
@@ -157,7 +162,7 @@ final class AvroTranscoder implements Transcoder {
         out.writeString(
                 type.startsWith("local-")
                         ? DateTimeFormatter.ISO_LOCAL_DATE_TIME.format(LocalDateTime.ofInstant(time, UTC))
-                        : time.toString());
+                        : RecordJson.spell(time));
     }
 
     private static String logicalType(Schema schema) {

@@ -5,6 +5,7 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.Descriptors.FileDescriptor;
 import com.google.protobuf.DynamicMessage;
 import com.google.protobuf.UnknownFieldSet;
 import com.google.protobuf.WireFormat;
@@ -23,9 +24,13 @@ final class ProtoPruner {
 
     private ProtoPruner() {}
 
+    static boolean isWellKnown(FileDescriptor file) {
+        return file.getPackage().equals(WELL_KNOWN);
+    }
+
     static ByteString prune(Descriptor type, ByteString message, Wanted wanted) throws IOException {
         boolean nameless = NAMELESS.contains(type.getFullName());
-        if (!nameless && type.getFile().getPackage().equals(WELL_KNOWN)) {
+        if (!nameless && isWellKnown(type.getFile())) {
             return message;
         }
         ByteString.Output pruned = ByteString.newOutput();

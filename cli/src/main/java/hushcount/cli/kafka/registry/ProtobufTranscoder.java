@@ -20,9 +20,11 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 
 /** Gives Protobuf's own JSON, under the schema's names for the fields. */
@@ -34,6 +36,9 @@ final class ProtobufTranscoder implements Transcoder {
             .omittingInsignificantWhitespace();
 
     private final FileDescriptor file;
+    private final Map<Selection, Optional<PlainMessages>> shortCuts = new ConcurrentHashMap<>();
+
+    private record Selection(Descriptor type, Wanted wanted) {}
 
     /** Takes the text of each file, by its name and after those that it imports. */
     ProtobufTranscoder(SequencedMap<String, String> schemas) throws IOException {
@@ -61,7 +66,20 @@ final class ProtobufTranscoder implements Transcoder {
         CodedInputStream in = CodedInputStream.newInstance(record, from, record.length - from);
         List<Descriptor> types = readTypes(in);
         int start = from + in.getTotalBytesRead();
-        ByteString message = ByteString.copyFrom(record, start, record.length - start);
+        Optional<byte[]> plain = types.size() != 1
+                ? Optional.empty()
+                : shortCuts
+                        .computeIfAbsent(
+                                new Selection(types.getFirst(), wanted),
+                                each -> PlainMessages.of(each.type, each.wanted))
+                        .flatMap(messages -> messages.toJson(record, start));
+        return plain.isPresent()
+                ? plain.get()
+                : print(types, ByteString.copyFrom(record, start, record.length - start), wanted);
+    }
+
+    /** Takes each type that the message may have. */
+    static byte[] print(List<Descriptor> types, ByteString message, Wanted wanted) throws IOException {
         Set<String> readings = new HashSet<>();
         for (Descriptor type : types) {
             if (types.size() == 1 || ProtoPruner.fits(type, message)) {
@@ -87,6 +105,9 @@ final class ProtobufTranscoder implements Transcoder {
     private List<Descriptor> readTypes(CodedInputStream in) throws IOException {
         int steps = in.readSInt32();
         Descriptor outer = file.getMessageTypes().get(steps == 0 ? 0 : in.readSInt32());
+        if (steps <= 1) {
+            return List.of(outer);
+        }
         Optional<Descriptor> byText = Optional.of(outer);
         Optional<Descriptor> byProtoc = byText;
         for (int step = 1; step < steps; step++) {
