@@ -9,6 +9,7 @@ import hushcount.cli.setup.Hosts;
 import hushcount.formats.Json;
 import hushcount.server.settings.SettingsToml;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -139,7 +140,7 @@ public final class ConnectorBenchmark implements Callable<Void> {
     }
 
     private static HttpServer startRegistry() throws IOException {
-        HttpServer registry = HttpServer.create(new InetSocketAddress(Hosts.LOOPBACK, 0), 0);
+        HttpServer registry = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         serve(registry, "/schemas/types", List.of(Encoding.values()));
         for (Encoding format : Encoding.values()) {
             serve(
