@@ -569,3 +569,31 @@ These tests pinned the former first day, which had 120 paced points that never r
 ## Two first leads
 
 `FoundingTest` expects three large machines to start with 6 ledger shards, not 9, since [the rule changed](large-machines.md#what-each-change-gained).
+
+## The last reading for 4.0.0
+
+A model that had written none of them read every change to an existing test since `cebf5b49`. No test was deleted, and no seed or time limit changed.
+
+| Test | Verdict |
+|---|---|
+| `ChartsTest`, `awaitMerge` | As strict. Its ranking of groups could itself start the merge, so the two older cases no longer show that plain rankings do. The new case shows that, and depends on no timing: only eight rankings pass a merge, and it asks more. |
+| `FoundingTest` | As strict: an exact number, under the new rule. |
+| `WrongClockIT` | **Looser** on verdicts, and the old demand was wrong, since a part that is forwarded again rightly comes back as `duplicate`. A duplicate enters the expected count, so false ones still fail it. |
+| `PaperCluster` | Stricter: every change that a test commits must now keep the controller's invariants. |
+| `PlacementReconcilerTest` | As strict. The older cases pass a view of age zero, which is what they assumed. |
+| The rest | New cases, paths and signatures. |
+
+The same reader checked the tests that earlier readings had found weaker.
+
+| Test | Now |
+|---|---|
+| `CapChooserTest` | Mended: caps that stay are compared whole. The hint's range moved with the first day, and is as wide as it was. |
+| `AdviceTest` | Mended: the two columns' ranges are the same, but their caps tell them apart. |
+| `OfflineIT` | Mended: one replay must have known keys on every day, and another on none. |
+| `PossiblyKnownKeys` | Mended: 10 deviations, unless the day's plan states fewer for the main key. It takes the plan's word, which `ListingLadderIT` checks. |
+| `FoldTest` | Mended: H79's expected failure is back. Its random case is `FoldSoakTest`. |
+| `SlotTest` | As strict. The two lost checks read a counter that no longer exists. Ids must still all be found, with under 0.5% of false hits. |
+| `FullNodesTest`, `LeadPlannerTest` | Mended: each case of `FullMemoryTest` and `StoringPlannerTest` has a counterpart, except those about a copy that only stores. |
+
+**Privacy.** The same reader followed the inputs of the two changes in `privacy`. The ladder of thresholds gets its refused share from the day before's published tallies, through the look-ups that any analyst has.
+A daily rollup's estimate is a function of its published count and of a table in the day's plan, which neither the caps nor the noise read. That table comes from `plan`, whose output on real events is not private, and the manual says so.
