@@ -2,6 +2,7 @@ package hushcount.cli.setup;
 
 import hushcount.cli.api.Failure;
 import hushcount.env.Environment;
+import hushcount.env.Urgency;
 import hushcount.formats.Json;
 import hushcount.server.identity.NodeConfig;
 import hushcount.server.identity.NodeDirectory;
@@ -101,6 +102,8 @@ public final class NodeCommand implements Callable<Integer> {
 
     private static void stop(AutoCloseable node, Logger log) {
         Thread closing = Thread.ofPlatform().name("closing").daemon().start(() -> {
+            // On a busy core it would otherwise stand behind all the work that it is to end.
+            Urgency.RELEASE.adopt();
             try {
                 node.close();
             } catch (Exception e) {

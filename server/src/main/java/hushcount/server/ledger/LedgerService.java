@@ -299,8 +299,8 @@ public final class LedgerService implements AutoCloseable {
     private List<LoadOrder.Lead> leadsAtStart() {
         return copies.values().stream()
                 .filter(copy -> isPreferred(copy.shard))
-                .map(copy -> new LoadOrder.Lead(
-                        copy.replica.status().role(), copy.machine.warmth() == Heirs.Warmth.WARMING))
+                .map(copy ->
+                        new LoadOrder.Lead(copy.replica.status().role(), copy.machine.warmth() == Heirs.Warmth.WARMING))
                 .toList();
     }
 
@@ -434,11 +434,15 @@ public final class LedgerService implements AutoCloseable {
             this.raft = raft;
         }
 
+        /** A split's child has no majority until the followers have applied the split. */
         @Override
         public boolean loadsLater(int shard) {
             View view = cluster.current();
             return view != null
-                    && view.topology().ledger(shard).filter(listed -> !isPreferred(listed)).isPresent()
+                    && view.topology()
+                            .ledger(shard)
+                            .filter(listed -> !isPreferred(listed) && listed.splitChild() == 0)
+                            .isPresent()
                     && loadOrder.followersWait();
         }
 

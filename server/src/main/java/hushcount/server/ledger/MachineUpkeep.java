@@ -117,7 +117,8 @@ final class MachineUpkeep implements AutoCloseable {
     /** Tells the copies' files how much larger this node's even share of the leads may get within the memory that is planned for it. */
     void measureRoomToGrow() {
         double evenShareBytes = copies.stream()
-                .mapToDouble(copy -> (double) copy.machine.neededBytes() / copy.shard.placement().members().size())
+                .mapToDouble(copy -> (double) copy.machine.neededBytes()
+                        / copy.shard.placement().members().size())
                 .sum();
         double room = Math.max(0, new MemoryShares(env.memoryBytes()).plannedForListeners() / evenShareBytes - 1);
         copies.forEach(copy -> copy.machine.setRoomToGrow(room));

@@ -104,7 +104,9 @@ record DayLayout(Calibration calibration, long firstRun, List<Run> runs, List<Sl
         long imageBytes = slots.stream().mapToLong(SlotFiles::imageBytes).sum();
         return Math.max(
                 0,
-                tailBytes() - Math.max(limits.leastTailBytes(), (long) (imageBytes * tailShare(limits.tailFactor(), limits.roomToGrow()))));
+                tailBytes()
+                        - Math.max(limits.leastTailBytes(), (long)
+                                (imageBytes * tailShare(limits.tailFactor(), limits.roomToGrow()))));
     }
 
     /** False once a heavy day is about a third over; see {@link #tailShare}. */
@@ -124,14 +126,17 @@ record DayLayout(Calibration calibration, long firstRun, List<Run> runs, List<Sl
                 .map(SlotFiles::pace)
                 .max(Comparator.comparingInt(Pace::minute))
                 .orElseThrow();
-        return Math.min(factor * LONGEST_TAIL_SHARE, TAIL_SHARE_AT_MIDNIGHT + Math.min(newest.stillToCome(), roomToGrow) * LISTS_SHARE);
+        return Math.min(
+                factor * LONGEST_TAIL_SHARE,
+                TAIL_SHARE_AT_MIDNIGHT + Math.min(newest.stillToCome(), roomToGrow) * LISTS_SHARE);
     }
 
     /** About the most effects that a part of the range gets before its next checkpoint. */
     long longestTail(HashRange part, long imageBytes, Limits limits) {
         long leastBytes = Ranges.share(limits.leastTailBytes() + runBytes(limits), part, range());
         // The slot whose turn has come has waited twice as long as the average one.
-        return Math.max(leastBytes, (long) (2 * imageBytes * tailShare(limits.tailFactor(), limits.roomToGrow()))) / usualEffectBytes();
+        return Math.max(leastBytes, (long) (2 * imageBytes * tailShare(limits.tailFactor(), limits.roomToGrow())))
+                / usualEffectBytes();
     }
 
     DayLayout withRun(Run run) {

@@ -10,7 +10,8 @@ package hushcount.server.ledger.files;
  * @param tailFactor how many times the usual length the tails may have while memory is to spare
  * @param roomToGrow the memory that the node has left for its listeners, as a multiple of what they take now
  */
-public record Limits(int runBytes, long leastTailBytes, long slotBytes, int mostRuns, int tailFactor, double roomToGrow) {
+public record Limits(
+        int runBytes, long leastTailBytes, long slotBytes, int mostRuns, int tailFactor, double roomToGrow) {
     public static final Limits DEFAULT = new Limits(4 << 20, 16 << 20, 24 << 20, 256);
 
     public Limits(int runBytes, long leastTailBytes, long slotBytes, int mostRuns) {

@@ -211,7 +211,10 @@ final class Supervisor {
                 Urgency.VERDICT.adopt();
                 parts.snapshotter().writeBeforeStop(sound);
             } catch (IOException | RuntimeException e) {
-                LOGGER.debug("Group {} will replay its log after the next start", parts.link().groupId(), e);
+                LOGGER.debug(
+                        "Group {} will replay its log after the next start",
+                        parts.link().groupId(),
+                        e);
                 stopRun();
             }
         }

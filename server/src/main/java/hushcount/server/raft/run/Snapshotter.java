@@ -1,6 +1,5 @@
 package hushcount.server.raft.run;
 
-import java.util.concurrent.TimeUnit;
 import hushcount.env.Urgency;
 import hushcount.server.raft.Tuning;
 import hushcount.server.raft.log.EntryLog;
@@ -21,6 +20,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -175,7 +175,8 @@ public final class Snapshotter {
         MachineDriver driver = run.driver();
         boolean isWorthIt = driver.decides()
                 && driver.keepsStateInFiles()
-                && run.log().weightBetween(files.snapshotLabel().index(), driver.appliedIndex()) > tuning.segmentBytes() / SHORT_REPLAYS_A_SEGMENT;
+                && run.log().weightBetween(files.snapshotLabel().index(), driver.appliedIndex())
+                        > tuning.segmentBytes() / SHORT_REPLAYS_A_SEGMENT;
         if (isWorthIt && mayFit() && nodeTurn.tryAcquire(tuning.purgeDelay().toNanos(), TimeUnit.NANOSECONDS)) {
             try {
                 writeAsAsked(driver);

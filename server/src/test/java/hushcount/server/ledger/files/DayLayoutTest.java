@@ -27,7 +27,9 @@ class DayLayoutTest {
 
     private static DayLayout withTailOfHalfItsImageAt(int minute) {
         var image = new SlotFiles.Image(
-                new StoredFile(StoredFile.Kind.IMAGE, 1, IMAGE_BYTES, 0, 0), HashRange.ALL, new Pace(minute, minute / 2.0));
+                new StoredFile(StoredFile.Kind.IMAGE, 1, IMAGE_BYTES, 0, 0),
+                HashRange.ALL,
+                new Pace(minute, minute / 2.0));
         return new DayLayout(
                 Calibration.of(Parameters.DEFAULT.withCaps(new Caps(16_000, 3, 0))),
                 0,

@@ -1,9 +1,9 @@
 package hushcount.server.raft.host;
 
-import hushcount.server.raft.ReplicaStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.fixtures.Lengthy;
+import hushcount.server.raft.ReplicaStatus;
 import hushcount.server.raft.log.ReplicaFiles;
 import hushcount.server.store.Directories;
 import java.io.IOException;
