@@ -193,3 +193,11 @@ The second (c559cd51) reached 22:55 in 66 minutes; [Results](../docs/results.md#
 - **The nine shards had split into 72 by 11:00,** each with a log and runs of its own. Logs and runs were over half of a disk at 08:35.
 - A node that came back with its zone lacked the room for two snapshots at first, and caught up by itself some minutes later.
 - Warming followers took 13% of a saturated node's time in the second hour, although memory was full two hours later.
+
+## The whole day
+
+**The question, written before the run.** Does a cluster at the defaults get through the whole day, of 40 million listeners and about 100 billion events, and through its midnight and archive, with right answers and a verdict for every event?
+How long do events wait when a machine is destroyed, a zone is cut off and all lose power, and does `plan` foresee the memory and disk? The day's state is over 4 TB, so no single machine and no small cluster can say.
+
+**The size.** The aim is 200 one-core, 4 GiB servers, but at that share the disks were nearly full before midnight with no machine lost. The day must also pass in about 100 minutes, at 16 times its own pace, or 20 million events a second.
+Among hundreds the slowest machine sets the pace, and 258 servers had failed at that rate. So there are 324 servers, which take 62,000 events a second each, and 70 producers on ten eight-core machines.

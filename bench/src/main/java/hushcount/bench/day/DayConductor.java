@@ -57,7 +57,7 @@ final class DayConductor implements Callable<Integer> {
     private static final int PRODUCER_SLACK = 4;
 
     private static final Duration PRODUCER_PATIENCE = Duration.ofMinutes(3);
-    private static final Duration ARCHIVE_PATIENCE = Duration.ofMinutes(5);
+    private static final Duration ARCHIVE_PATIENCE = Duration.ofMinutes(10);
 
     @Mixin
     private DayLoad load = new DayLoad();

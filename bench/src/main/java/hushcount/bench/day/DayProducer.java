@@ -59,6 +59,7 @@ final class DayProducer implements Callable<Integer> {
     private final NavigableSet<Long> unanswered = new ConcurrentSkipListSet<>();
 
     private volatile Orders orders = new Orders(-1, 0, 0);
+    private final WaitLog waits = new WaitLog(() -> orders.minute());
     private volatile long sent;
     private long mostMinutesBehind;
     private long nextSendNanos = System.nanoTime();
@@ -155,7 +156,11 @@ final class DayProducer implements Callable<Integer> {
             }
             unanswered.add(first);
             sent = end;
-            var _ = sender.send().thenRun(() -> unanswered.remove(first));
+            long began = System.nanoTime();
+            var _ = sender.send().thenRun(() -> {
+                unanswered.remove(first);
+                waits.note(Duration.ofNanos(System.nanoTime() - began));
+            });
         }
     }
 

@@ -14,7 +14,6 @@ import tools.jackson.databind.JsonNode;
 
 /** Reads the sample in each release of a span, in order, and again at the end. For one thread. */
 public final class Analyst {
-    private static final Duration PATIENCE = Duration.ofMinutes(3);
     private static final Duration POLL_PAUSE = Duration.ofMillis(25);
 
     private final Nodes nodes;
@@ -42,10 +41,10 @@ public final class Analyst {
 
     /** Waits until a minute is published. */
     public static void await(Nodes nodes, Instant minute) {
-        Deadline deadline = Deadline.after(PATIENCE);
+        Deadline deadline = Deadline.after(Nodes.PATIENCE);
         while (!Latest.hasReached(nodes.ask(Latest::ask), minute)) {
             if (deadline.passed()) {
-                throw new Failure(minute + " was not published within " + PATIENCE.toMinutes() + " minutes");
+                throw new Failure(minute + " was not published within " + Nodes.PATIENCE.toMinutes() + " minutes");
             }
             Deadline.sleep(POLL_PAUSE);
         }
@@ -71,9 +70,13 @@ public final class Analyst {
     }
 
     public void readAllAgain() {
+        List<Release> second = IntStream.range(0, releases.size())
+                .parallel()
+                .mapToObj(this::read)
+                .toList();
         for (int number = 0; number < releases.size(); number++) {
             long[] first = releases.get(number).values;
-            long[] again = read(number).values;
+            long[] again = second.get(number).values;
             reread += first.length;
             changed += IntStream.range(0, first.length)
                     .filter(key -> first[key] != again[key])

@@ -27,7 +27,9 @@ import java.util.stream.IntStream;
 public final class Nodes {
     private static final ExecutorService THREADS = Executors.newVirtualThreadPerTaskExecutor();
     private static final Duration ONE_TRY = Duration.ofSeconds(5);
-    private static final Duration PATIENCE = Duration.ofMinutes(3);
+    /** Long, since a run that gives up can neither measure a stall nor go on after it. */
+    static final Duration PATIENCE = Duration.ofMinutes(20);
+
     private static final int TRIES_ON_A_LIVE_NODE = 24;
 
     private final List<Api> apis;
