@@ -218,12 +218,12 @@ Not checked here: wrong clocks, full or damaged disks, destroyed machines, self-
 - Recovery from power loss on all took 41 to 87 s, against 35 and 40 s before, when the checker sent 500 events a second and not 800. The longest was also when three added nodes first started. A node needed 10 to 13 s
   to listen, and for 20 s more its peers' requests timed out. Cold code under the clients' retries is the guess. The old build was not run beside it.
 - The stall of 25 s followed one power loss among three nodes, just after `status` had shown all three as up. It ended when the node was back. The node that had
-  restarted 32 s before may still have been behind [its gate](../docs/replication.md#the-restart-gate) for some shards; the logs do not say. **This is open.**
+  restarted 32 s before may still have been behind [its gate](../docs/internals/replication.md#the-restart-gate) for some shards; the logs do not say. **This is open.**
 
 ## Checking the new replication and shuffle
 
 Storing copies, votes before loading, shrinking groups, pushed rows and cells were all new, so a model that had written none of them listed the promises again and checked them from
-outside. [The results](../docs/results.md#faults-on-separate-machines) have the figures. The six clusters ran once, side by side, and nothing was repeated.
+outside. [The results](../journal/earlier-results.md#faults-on-separate-machines) have the figures. The six clusters ran once, side by side, and nothing was repeated.
 
 | Promise | Evidence |
 |---|---|
@@ -281,7 +281,7 @@ when they lag, so that a spike slows producers and not a failover. Third, pace s
 
 ## Forty-eight servers with pushed rows
 
-All runs had the same 48 one-core servers, and 48 producers on six six-core machines. The counts were right in each. [Results](../docs/results.md#one-core-servers) has the last three.
+All runs had the same 48 one-core servers, and 48 producers on six six-core machines. The counts were right in each. [Results](../journal/earlier-results.md#one-core-servers) has the last three.
 
 | Build | Offered in each minute, millions a second | Acknowledged | Ack p99, s | Lag, s | Leads offered |
 |---|---|---|---|---|---|

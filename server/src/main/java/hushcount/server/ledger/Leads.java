@@ -30,6 +30,7 @@ final class Leads implements AutoCloseable {
     private final ClusterClock clock;
     private final Map<Integer, Copy> copies;
     private final Capacity capacity;
+    private final Backlogs backlogs;
     private final Lease lease;
     private final Worker worker;
     final TimeBarrier barrier;
@@ -44,6 +45,7 @@ final class Leads implements AutoCloseable {
             ClusterClock clock,
             Map<Integer, Copy> copies,
             Capacity capacity,
+            Backlogs backlogs,
             Lease lease) {
         this.env = env;
         self = peers.self();
@@ -51,6 +53,7 @@ final class Leads implements AutoCloseable {
         this.clock = clock;
         this.copies = copies;
         this.capacity = capacity;
+        this.backlogs = backlogs;
         this.lease = lease;
         worker = new Worker(env, "ledger-leader", Urgency.VERDICT, this::lead);
         barrier = new TimeBarrier(env, peers, cluster, copies, worker::wake);
@@ -86,7 +89,7 @@ final class Leads implements AutoCloseable {
             Proposer.Orders orders = ordersFor(copy);
             if (orders != null) {
                 boolean calm = !clock.flows() || PlacementReconciler.isCalm(orders.timeMillis());
-                copy.reconciler.tend(copy.shard, calm);
+                copy.reconciler.tend(copy.shard, lease.age(), calm);
                 if (calm && view.topology().roster().maintenance().containsKey(self)) {
                     copy.reconciler.standDown(copy.shard);
                 }
@@ -110,9 +113,12 @@ final class Leads implements AutoCloseable {
                 restNanos = Math.min(restNanos, copy.proposer.lead(standing, orders));
                 // Here, since a slow disk holds up the upkeep.
                 boolean takesEvents = capacity.hasDisk() && lease.holds() && capacity.hasMemory();
+                if (takesEvents && copy.machine.isLarge()) {
+                    copy.reconciler.shedIfShort(copy.shard);
+                }
                 if (isColdWinner && takesEvents) {
                     copy.reconciler.deferToPreferred(copy.shard);
-                } else if (copy.proposer.isStrained() || !takesEvents) {
+                } else if (copy.proposer.isStrained() || backlogs.holdsBack(copy.shard.id()) || !takesEvents) {
                     copy.reconciler.seekRelief(copy.shard, takesEvents);
                 }
             } else {

@@ -39,8 +39,10 @@ public final class Planner {
     /** With fewer listeners than this for each node, a small node is no reason for finer shards. */
     private static final double LEAST_BYTES_TO_CUT_BY_SIZE = 16 << 20;
 
-    /** Splits happen as a minute ends, and its release waits for the slowest node. */
-    private static final int MOST_SPLITS = 48;
+    /** A shard of this many times the size limit splits without waiting for its turn. */
+    private static final double OVERSIZE = 1.5;
+    /** A checkpoint can take a shard that has passed the limit back to this part of it. */
+    private static final double NEARLY_TOO_LARGE = 0.85;
 
     private final ControllerState state;
     private final NodeReports nodeReports;
@@ -54,9 +56,8 @@ public final class Planner {
 
     private final NodeSizes sizes;
     private final double allSizes;
+    private final SplitPace splits;
     private int nextLedgerId;
-    private int splitting;
-    private final Set<String> leadersOfSplits = new HashSet<>();
 
     private Planner(ControllerState state, NodeReports nodeReports) {
         this.state = state;
@@ -71,6 +72,8 @@ public final class Planner {
         this.allSizes = pool.forShards().stream()
                 .mapToDouble(node -> sizes.of(node.id()))
                 .sum();
+        this.splits = new SplitPace(
+                state.topology().ledgers(), nodeReports, state.progress().nextMinute());
         this.nextLedgerId = state.policy().nextLedgerId();
     }
 
@@ -161,8 +164,7 @@ public final class Planner {
             Cargo cargo = cargo(shard);
             mover.count(shard.placement(), cargo);
             if (shard.splitChild() != 0) {
-                splitting++;
-                leadersOfSplits.add(shard.placement().target().getFirst());
+                splits.count(shard);
                 pool.forecast()
                         .promise(shard.placement().members(), cargo.needed().times(0.5));
             } else if (nodeReports.isLed(shard)) {
@@ -182,8 +184,7 @@ public final class Planner {
         // Trades wait while nodes are away or leaving, since the leads will move again afterwards.
         boolean isCalm =
                 pool.usable().size() == state.topology().roster().nodes().size();
-        new SuccessorPlanner(shards, pool.cells(), mover, this::cargo)
-                .spread(shard -> isSlowToOpen(shard) && healthy(shard), isCalm);
+        new SuccessorPlanner(shards, pool.cells(), mover, this::cargo).spread(this::mayChangeSuccessor, isCalm);
         return List.copyOf(shards);
     }
 
@@ -198,6 +199,16 @@ public final class Planner {
                             && !placements.get(copy.shard()).heldBy(node.id()))
                     .forEach(copy -> pool.forecast().release(node.id(), copy.size()));
         }
+    }
+
+    /** That may copy the shard's files, which is wasted just before a split, and too much for nodes that are behind already. */
+    private boolean mayChangeSuccessor(LedgerShard shard) {
+        return isSlowToOpen(shard)
+                && !isTooLarge(shard)
+                && healthy(shard)
+                && shard.placement().members().stream()
+                        .flatMap(node -> nodeReports.report(node).stream())
+                        .allMatch(report -> report.backlogs().isEmpty());
     }
 
     private boolean mayMove(LedgerShard shard) {
@@ -273,19 +284,29 @@ public final class Planner {
         Cargo cargo = cargo(shard);
         List<String> members = shard.placement().members();
         // The halves share their files, and need room for their own until both have rewritten them.
-        if (!(isTooWide(shard) || isTooLarge(shard))
-                || splitting >= MOST_SPLITS
-                // The child's events wait while its leader opens it from the files.
-                || (isSlowToOpen(shard) && leadersOfSplits.contains(members.getFirst()))
+        if (!isDueToSplit(shard)
                 // No minute ends on an abandoned day, and a shard that waits to split cannot move.
                 || state.awaitsResumption()
                 || !members.stream().allMatch(node -> pool.forecast().fits(node, cargo.needed()))) {
             return shard;
         }
-        splitting++;
         pool.forecast().promise(members, cargo.needed().times(0.5));
-        leadersOfSplits.add(members.getFirst());
+        splits.count(shard);
         return shard.splittingOff(nextLedgerId++);
+    }
+
+    private boolean isDueToSplit(LedgerShard shard) {
+        return (isTooWide(shard) || isTooLarge(shard))
+                && (mayWaitToSplit(shard)
+                        ? splits.allowsUnhurried(shard)
+                        : splits.allowsPrompt(shard, isSlowToOpen(shard)));
+    }
+
+    /** New nodes wait for the splits of wide shards. But a cluster's first split for size also makes all other shards count as wide. */
+    private boolean mayWaitToSplit(LedgerShard shard) {
+        return evenSharesOf(shard) <= WIDEST_FIRST_SHARE
+                && exceedsLargestLeadTimes(NEARLY_TOO_LARGE, shard)
+                && !exceedsLargestLeadTimes(OVERSIZE, shard);
     }
 
     private boolean isTooWide(LedgerShard shard) {
@@ -329,11 +350,7 @@ public final class Planner {
                 && shard.splitChild() == 0
                 && shard.rescue() == null
                 && nodeReports.isLed(shard)
-                && shard.placement().members().stream()
-                        .allMatch(node -> !pool.isUnwanted(node)
-                                && nodeReports
-                                        .ledger(node, shard.id())
-                                        .filter(LedgerCopy::ready)
-                                        .isPresent());
+                && shard.placement().members().stream().noneMatch(pool::isUnwanted)
+                && SplitPace.hasAllCopiesReady(shard, nodeReports);
     }
 }

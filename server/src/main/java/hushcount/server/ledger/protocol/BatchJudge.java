@@ -6,7 +6,6 @@ import hushcount.formats.Minutes;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.Prices;
 import hushcount.server.identity.Genesis;
-import hushcount.server.ledger.slot.EffectLayout;
 import hushcount.server.ledger.slot.Effects;
 import hushcount.server.ledger.slot.FieldHasher;
 import hushcount.server.ledger.slot.Slot;
@@ -32,12 +31,7 @@ import org.jspecify.annotations.Nullable;
 final class BatchJudge {
     /** A day that events can count in. */
     private record Book(
-            DayRules rules,
-            CompiledDayRules keys,
-            RollupKeys rollups,
-            FieldHasher fields,
-            SlotJudge judge,
-            int effectSize) {}
+            DayRules rules, CompiledDayRules keys, RollupKeys rollups, FieldHasher fields, SlotJudge judge) {}
 
     /** A day whose ids are remembered, and the slot that each event of the block has in it. */
     private static final class Kept {
@@ -131,15 +125,14 @@ final class BatchJudge {
         books.removeIf(book -> !now.rules().contains(book.rules));
         for (DayRules rules : now.rules()) {
             if (bookOf(rules.day()) == null) {
-                int effectSize = EffectLayout.of(rules.calibration()).usualSize();
+
                 FieldHasher fields = new FieldHasher(rules.calibration().parameters(), salt);
                 books.add(new Book(
                         rules,
                         new CompiledDayRules(rules),
                         new RollupKeys(rules, keys, host.catalogues(), CAPACITY),
                         fields,
-                        new SlotJudge(rules.calibration()),
-                        effectSize));
+                        new SlotJudge(rules.calibration())));
             }
         }
         for (Book book : books) {
@@ -228,7 +221,7 @@ final class BatchJudge {
 
     private Verdict charge(
             int event, Slot slot, Book book, int minute, boolean wasTallied, boolean isResend, Draft draft) {
-        Draft.Day into = draft.partFor(minute, book.effectSize);
+        Draft.Day into = draft.partFor(minute);
         int minuteOfDay = Minutes.ofDay(minute);
         part = into;
         rows.turnTo(event);

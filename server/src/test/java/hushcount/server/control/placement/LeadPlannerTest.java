@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.control.PaperCluster;
+import hushcount.server.control.release.Agreement.Claim;
 import hushcount.server.control.status.Diagnosis;
 import hushcount.server.view.LedgerShard;
 import hushcount.server.view.Placement;
@@ -233,6 +234,57 @@ class LeadPlannerTest {
 
         assertThat(cluster.plan()).isFalse();
         assertThat(problems(cluster)).singleElement().asString().startsWith("n2: if another node or zone failed");
+    }
+
+    @Test
+    void shardsThatPassTheSizeLimitTogetherSplitAFewAtATimeAndOnDifferentNodes() {
+        PaperCluster cluster = new PaperCluster(108, 3);
+        cluster.settle();
+        int before = leaders(cluster).size();
+        cluster.leadBytes = shard -> (long) (shard.share() * before * MEMORY_BYTES / 15);
+
+        for (int minute = 0, unsettledMinutes = 0; minute < 55; minute++) {
+            cluster.plan();
+            boolean splits = cluster.state.topology().ledgers().stream().anyMatch(shard -> shard.splitChild() != 0);
+            unsettledMinutes = splits ? unsettledMinutes + 1 : 0;
+            assertThat(unsettledMinutes)
+                    .as("minutes that a rolling restart waits")
+                    .isLessThan(2);
+            assertThat(cluster.state.topology().ledgers())
+                    .filteredOn(shard -> shard.splitChild() != 0)
+                    .hasSizeLessThan(10)
+                    .flatMap(shard -> shard.placement().members())
+                    .doesNotHaveDuplicates();
+            cluster.report((_, shard) -> List.of(new Claim(shard, 0, 0)));
+            assertThat(cluster.publish()).isTrue();
+        }
+        assertThat(leaders(cluster)).hasSize(2 * before);
+    }
+
+    @Test
+    void nodesThatStandInForAnotherSplitNothingUntilItIsReady() {
+        PaperCluster cluster = withFourLeadsEach(6);
+        cluster.gated.add("n1");
+        cluster.leadBytes = shard -> (long) (shard.share() * 6 * MEMORY_BYTES / 3);
+        cluster.settle();
+        assertThat(leaders(cluster)).hasSize(24);
+
+        cluster.gated.clear();
+        cluster.settle();
+        assertThat(leaders(cluster)).hasSize(48);
+    }
+
+    @Test
+    void nodesThatAreBehindTradeNoCopies() {
+        PaperCluster cluster = new PaperCluster(6, 3);
+        cluster.leadBytes = shard -> (long) (shard.share() * 6 * MEMORY_BYTES / 4);
+        cluster.backlogs.put("n1", List.of("its counters have been behind for 20 s"));
+        cluster.settle();
+        assertThat(Set.copyOf(holders(cluster))).hasSize(2);
+
+        cluster.backlogs.clear();
+        cluster.settle();
+        assertThat(Set.copyOf(holders(cluster))).hasSizeGreaterThan(2);
     }
 
     @Test

@@ -101,6 +101,16 @@ class ProposerTest {
     }
 
     @Test
+    void partsThatWaitForSlotsAreSentOnAsSoonAsTheLeadIsLost() {
+        isOpeningSlots = true;
+        var outcome = proposer.submit(batch(1, user -> user));
+        lead(T0);
+
+        proposer.standBy();
+        assertThat(outcome).isCompletedWithValue(new Ingest.NotLeader("b"));
+    }
+
+    @Test
     void aSealOvertakesAFullQueue() {
         EventBatch batch = batch(10_000, user -> user);
         int accepted = 0;
@@ -159,6 +169,18 @@ class ProposerTest {
     }
 
     @Test
+    void aLightPartGetsPastOtherProducersBacklogs() {
+        Backlog backlog = new Backlog();
+        for (int producer = 0; producer < 4; producer++) {
+            backlog.offer(batch(5_000, user -> user), 0);
+        }
+
+        assertThat(backlog.offer(batch(10, user -> user), Backlog.LONG_WAIT_NANOS))
+                .isNotNull();
+        assertThat(backlog.take(1)).map(part -> part.batch.count()).containsExactly(5_000, 10);
+    }
+
+    @Test
     void aSteadyStreamIsPacedButOneCallerAtATimeIsNot() {
         Pace pace = new Pace(0);
         for (int entry = 0; entry <= Pace.BURST; entry++) {
@@ -187,6 +209,9 @@ class ProposerTest {
                 Replica.class.getClassLoader(), new Class<?>[] {Replica.class}, (_, method, arguments) -> {
                     if (method.getName().equals("leaderHint")) {
                         return Optional.of("b");
+                    }
+                    if (method.getName().equals("isLeader")) {
+                        return false;
                     }
                     entries.add(Entry.decode((byte[]) arguments[0]));
                     answers.add(new CompletableFuture<>());
