@@ -14,8 +14,8 @@ import java.util.function.LongSupplier;
 
 /** The way to each node: through the {@link Door} of its cell if the route names one, and else straight to it. */
 final class Doors {
-    /** Copying so much once more costs a door far more than a message of its own costs the node. */
-    private static final int DIRECT_BYTES = 128 << 10;
+    /** About 500 events. Passing them on costs a door more than a message of their own costs the node; see journal/cells.md. */
+    private static final int DIRECT_BYTES = 24 << 10;
 
     private final Transport transport;
     private final Executor inbox;

@@ -15,6 +15,7 @@ import java.util.List;
  */
 final class EventBlock {
     private static final int FULL_VALUE_BYTES = 128 << 10;
+    private static final int VALUE_BYTES_AN_EVENT = 32;
     private static final int DIGIT_BITS = 8;
     private static final int DIGITS = 1 << DIGIT_BITS;
 
@@ -70,7 +71,7 @@ final class EventBlock {
         indexes[count] = index;
         times[count] = timeMillis;
         valueBounds[++count] = values.size();
-        return count == indexes.length || values.size() >= FULL_VALUE_BYTES;
+        return count == indexes.length || values.size() >= Math.max(FULL_VALUE_BYTES, VALUE_BYTES_AN_EVENT * capacity());
     }
 
     /** Adds a run for each shard that has events here, and leaves the block empty. */

@@ -85,7 +85,7 @@ public final class EventBuffer {
         user = cells[USER];
         cellOfField =
                 fields.stream().map(field -> cells[columns.indexOf(field)]).toArray(Cell[]::new);
-        block = blocks.take(expectedEvents);
+        block = blocks.take(expectedEvents, shards.route().shards().size());
     }
 
     private static List<String> union(List<String> first, List<String> second) {
@@ -164,7 +164,7 @@ public final class EventBuffer {
         }
         if (open.endEvent(size, timeMillis)) {
             open.drainTo(runs, shards, fields);
-            block = blocks.next(open);
+            block = blocks.next(open, shards.route().shards().size());
         }
         size++;
     }

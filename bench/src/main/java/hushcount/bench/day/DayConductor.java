@@ -57,6 +57,7 @@ final class DayConductor implements Callable<Integer> {
     private static final int PRODUCER_SLACK = 4;
 
     private static final Duration PRODUCER_PATIENCE = Duration.ofMinutes(3);
+    private static final Duration CATALOGUE_PATIENCE = Duration.ofMinutes(3);
     private static final Duration ARCHIVE_PATIENCE = Duration.ofMinutes(10);
 
     @Mixin
@@ -109,6 +110,10 @@ final class DayConductor implements Callable<Integer> {
         }
         setClock(nodes, load.span().minute(-1));
         Analyst.await(nodes, load.span().minute(-2));
+        // A real day leaves the catalogue the hour before midnight to reach every node.
+        if (!nodes.awaitAll(api -> api.get("/v1/catalogue"), CATALOGUE_PATIENCE)) {
+            System.err.println("not every node has the catalogue, so the first events may wait for it");
+        }
         boolean finished = false;
         try (Producers producers = new Producers(load.conductor(), load.span().minutes(), rate)) {
             if (!producers.awaitAnswered(0, PRODUCER_PATIENCE)) {

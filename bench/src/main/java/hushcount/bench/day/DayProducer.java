@@ -1,5 +1,10 @@
 package hushcount.bench.day;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ExecutorService;
+import java.util.Collections;
 import hushcount.bench.day.ConductorLink.Orders;
 import hushcount.bench.fleet.Bookkeeper;
 import hushcount.bench.fleet.Books;
@@ -43,11 +48,16 @@ final class DayProducer implements Callable<Integer> {
     /** How much of an unused allowance a producer keeps, so that oversleeping does not lower its rate. */
     private static final long BURST_NANOS = 50_000_000;
 
+    private static final int LARGEST_BATCH_EVENTS = 32_000;
+
     @Mixin
     private DayLoad load = new DayLoad();
 
     @Option(names = "--producer", paramLabel = "I/N", converter = Amounts.Producer.class, description = "From 0.")
     private Share share = Share.ALL;
+
+    @Option(names = "--threads", description = "Threads that make events. They share one client, whose requests are then larger.")
+    private int threads = 1;
 
     @Option(names = "--out", required = true, description = "The folder for the summary.")
     private Path out = Path.of("");
@@ -63,6 +73,8 @@ final class DayProducer implements Callable<Integer> {
     private volatile long sent;
     private long mostMinutesBehind;
     private long nextSendNanos = System.nanoTime();
+
+    private record Batch(long first, long end) {}
 
     record Summary(
             String run,
@@ -83,15 +95,14 @@ final class DayProducer implements Callable<Integer> {
         // The conductor answers once the first day is planned. A client that connected earlier would ask for too few
         // fields.
         orders = conductor.report(NOT_READY);
-        HushcountClient client = Clients.connect(connection, share);
+        HushcountClient client = Clients.connect(connection, share, threads);
         FutureTask<Void> following = new FutureTask<>(() -> {
             follow(conductor, traffic.pace());
             return null;
         });
         Thread.startVirtualThread(following);
         try {
-            Sender sender = new ClientSender(client, traffic.model());
-            produce(traffic, raw.around(keeper.around(hourly.around(sender))), following);
+produceOnAllThreads(traffic, () -> raw.around(keeper.around(hourly.around(new ClientSender(client, traffic.model())))), following);
             Deadline.after(DRAIN).await(following::isDone);
         } finally {
             client.abort();
@@ -132,36 +143,60 @@ final class DayProducer implements Callable<Integer> {
         return (int) TimeUnit.NANOSECONDS.toMinutes(pace.dueNanos(share.index(event)));
     }
 
+    private void produceOnAllThreads(Traffic traffic, Supplier<Sender> senders, Future<Void> following)
+            throws InterruptedException, ExecutionException {
+        Callable<Void> work = () -> {
+            produce(traffic, senders.get(), following);
+            return null;
+        };
+        try (ExecutorService pool = Executors.newFixedThreadPool(threads)) {
+            for (Future<Void> ended : pool.invokeAll(Collections.nCopies(threads, work))) {
+                ended.get();
+            }
+        }
+    }
+
     private void produce(Traffic traffic, Sender sender, Future<Void> following)
             throws InterruptedException, ExecutionException {
-        Pace pace = traffic.pace();
         Event event = new Event();
-        while (sent < eventsIn(pace, orders.minutes())) {
-            if (following.isDone()) {
-                following.get(); // Throws, since the conductor is gone.
-            }
-            int minute = orders.minute();
-            long first = sent;
-            long due = eventsIn(pace, minute + 1);
-            if (due <= first) {
-                Thread.sleep(IDLE_PAUSE);
-                continue;
-            }
-            mostMinutesBehind = Math.max(mostMinutesBehind, minute - minuteOf(pace, first));
-            long end = Math.min(due, first + Sender.MOST_EVENTS);
-            awaitTurn(end - first);
+        while (awaitBatch(traffic.pace(), following) instanceof Batch(long first, long end)) {
             for (long next = first; next < end; next++) {
                 traffic.read(share.index(next), event);
                 sender.add(event);
             }
-            unanswered.add(first);
-            sent = end;
             long began = System.nanoTime();
             var _ = sender.send().thenRun(() -> {
                 unanswered.remove(first);
                 waits.note(Duration.ofNanos(System.nanoTime() - began));
             });
         }
+    }
+
+    /** Takes the next events once they are due and the rate allows them. Null at the run's end. */
+    private synchronized @Nullable Batch awaitBatch(Pace pace, Future<Void> following)
+            throws InterruptedException, ExecutionException {
+        long first = sent;
+        while (first < eventsIn(pace, orders.minutes())) {
+            if (following.isDone()) {
+                following.get(); // Throws, since the conductor is gone.
+            }
+            int minute = orders.minute();
+            long end = Math.min(eventsIn(pace, minute + 1), first + batchEvents());
+            if (end > first) {
+                mostMinutesBehind = Math.max(mostMinutesBehind, minute - minuteOf(pace, first));
+                awaitTurn(end - first);
+                unanswered.add(first);
+                sent = end;
+                return new Batch(first, end);
+            }
+            Thread.sleep(IDLE_PAUSE);
+        }
+        return null;
+    }
+
+    /** A fast producer has many shards to divide a batch among, and a larger batch adds no wait that matters. */
+    private long batchEvents() {
+        return Math.clamp(Math.round(orders.rate() / share.parts() * BURST_NANOS / 1e9), Sender.MOST_EVENTS, LARGEST_BATCH_EVENTS);
     }
 
     private void awaitTurn(long events) throws InterruptedException {

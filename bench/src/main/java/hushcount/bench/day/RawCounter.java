@@ -1,5 +1,7 @@
 package hushcount.bench.day;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import hushcount.bench.fleet.Sample;
 import hushcount.generator.Event;
 import hushcount.generator.load.Sender;
@@ -7,9 +9,10 @@ import hushcount.wire.Verdicts;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** Keeps one producer's {@link RawCounts}, by the events' own minutes. For one thread. */
+/** Keeps one producer's {@link RawCounts}, by the events' own minutes. Each thread needs a sender of its own. */
 final class RawCounter {
     private static final long FIRST_MINUTE = DayLoad.MIDNIGHT.getEpochSecond() / 60;
+    private static final VarHandle COUNTS = MethodHandles.arrayElementVarHandle(int[].class);
 
     private final List<Poll> polls;
     private final List<RawCounts> days;
@@ -45,7 +48,8 @@ final class RawCounter {
         }
         int key = polls.get(day).keys().numberOf(Sample.keyOf(event));
         if (key != Sample.NONE) {
-            days.get(day).byMoment().get(Poll.firstMomentWith(minute % DayLoad.DAY_MINUTES))[key]++;
+            int[] counts = days.get(day).byMoment().get(Poll.firstMomentWith(minute % DayLoad.DAY_MINUTES));
+int _ = (int) COUNTS.getAndAdd(counts, key, 1);
         }
     }
 

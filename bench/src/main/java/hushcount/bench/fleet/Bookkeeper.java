@@ -48,13 +48,18 @@ public final class Bookkeeper {
 
     public Sender around(Sender sender) {
         return new Sender() {
-            private final long[] batchKeys = new long[MOST_EVENTS];
-            private final int[] batchListeners = new int[MOST_EVENTS];
-            private final int[] batchMinutes = new int[MOST_EVENTS];
+            private long[] batchKeys = new long[MOST_EVENTS];
+            private int[] batchListeners = new int[MOST_EVENTS];
+            private int[] batchMinutes = new int[MOST_EVENTS];
             private int size;
 
             @Override
             public void add(Event event) {
+                if (size == batchKeys.length) {
+                    batchKeys = Arrays.copyOf(batchKeys, 2 * size);
+                    batchListeners = Arrays.copyOf(batchListeners, 2 * size);
+                    batchMinutes = Arrays.copyOf(batchMinutes, 2 * size);
+                }
                 batchKeys[size] = event.resent() ? COPY : Sample.keyOf(event);
                 batchMinutes[size] = (int) (event.timeMillis() / 60_000 - firstMinute);
                 batchListeners[size++] = event.listener();

@@ -13,7 +13,7 @@ import java.util.List;
 
 /** Connects producers. */
 public final class Clients {
-    /** Several seconds of the fastest producer's events. */
+    /** Several seconds of the fastest thread's events. */
     private static final int MEMORY_BYTES = 256 << 20;
 
     private static final Duration PATIENCE = Duration.ofMinutes(3);
@@ -22,12 +22,18 @@ public final class Clients {
 
     /** Each producer asks another node for its routes, and waits for a cluster that is still starting. */
     public static HushcountClient connect(Connection connection, Share share) throws IOException, InterruptedException {
+        return connect(connection, share, 1);
+    }
+
+    /** The same for a client that several threads fill. */
+    public static HushcountClient connect(Connection connection, Share share, int threads) throws IOException, InterruptedException {
+        int memoryBytes = (int) Math.min(Integer.MAX_VALUE, (long) threads * MEMORY_BYTES);
         List<URI> urls = new ArrayList<>(connection.urls());
         Collections.rotate(urls, -share.part());
         Deadline deadline = Deadline.after(PATIENCE);
         while (true) {
             try {
-                return connection.client().urls(urls).memoryBytes(MEMORY_BYTES).connect();
+                return connection.client().urls(urls).memoryBytes(memoryBytes).connect();
             } catch (IOException e) {
                 if (deadline.passed()) {
                     throw e;

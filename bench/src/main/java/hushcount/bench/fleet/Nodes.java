@@ -82,6 +82,22 @@ public final class Nodes {
                         .toList());
     }
 
+    /** Waits until every node has answered with 200, and tells whether that was in time. */
+    public boolean awaitAll(Function<Api, Api.Response> question, Duration patience) {
+        Deadline deadline = Deadline.after(patience);
+        return apis.stream().map(node -> async(() -> awaitSuccess(node, question, deadline))).toList().stream().allMatch(CompletableFuture::join);
+    }
+
+    private static boolean awaitSuccess(Api node, Function<Api, Api.Response> question, Deadline deadline) {
+        while (tryOnce(node, question).filter(answer -> answer.status() == 200).isEmpty()) {
+            if (deadline.passed()) {
+                return false;
+            }
+            Deadline.sleep(Duration.ofSeconds(1));
+        }
+        return true;
+    }
+
     /** Goes round the nodes until one answers with more than "ask again". */
     public Api.Response ask(Function<Api, Api.Response> question) {
         Deadline deadline = Deadline.after(PATIENCE);

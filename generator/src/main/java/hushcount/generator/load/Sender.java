@@ -6,7 +6,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** One thread's way to the system under load. */
 public interface Sender {
-    /** The most events that are added before a send. */
+    /** The most events that are added before a send, unless the cluster has hundreds of shards. */
     int MOST_EVENTS = 4096;
 
     /** Spells an event and keeps it. This is the generator's work, which benchmarks leave out. */

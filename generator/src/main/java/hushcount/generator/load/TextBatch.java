@@ -1,5 +1,6 @@
 package hushcount.generator.load;
 
+import java.util.Arrays;
 import hushcount.generator.Event;
 import hushcount.generator.EventText;
 import hushcount.generator.Model;
@@ -7,8 +8,8 @@ import hushcount.generator.Model;
 /** Spelt events, as an application holds them just before it calls a client library. */
 public final class TextBatch {
     private final EventText text;
-    private final byte[] bytes = new byte[Sender.MOST_EVENTS * EventText.LENGTH];
-    private final long[] times = new long[Sender.MOST_EVENTS];
+    private byte[] bytes = new byte[Sender.MOST_EVENTS * EventText.LENGTH];
+    private long[] times = new long[Sender.MOST_EVENTS];
     private int size;
 
     public TextBatch(Model model) {
@@ -16,6 +17,10 @@ public final class TextBatch {
     }
 
     public void add(Event event) {
+        if (size == times.length) {
+            bytes = Arrays.copyOf(bytes, start(2 * size));
+            times = Arrays.copyOf(times, 2 * size);
+        }
         System.arraycopy(text.spell(event), 0, bytes, start(size), EventText.LENGTH);
         times[size++] = event.timeMillis();
     }

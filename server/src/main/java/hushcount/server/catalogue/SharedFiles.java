@@ -56,8 +56,11 @@ public final class SharedFiles implements LocalFiles, AutoCloseable {
 
     private static final int PRICE_TABLES_PER_STEP = 32;
 
-    /** A cell's heads may still be copying the file themselves. */
-    private static final int TRIES_WITHIN_CELL = 5;
+    /** Of one large file. A few copies that end soon become sources themselves, where many at once would all end late. */
+    private static final int MOST_BORROWERS = 2;
+
+    /** A large file may take about so many tries to reach the last of hundreds of nodes. */
+    private static final int MISSES_TO_WARN = 60;
 
     /** Such a file, like the empty catalogue that removes a large one, is taken even by a disk at its reserve. */
     public static final long SMALL_BYTES = 1 << 20;
@@ -100,7 +103,7 @@ public final class SharedFiles implements LocalFiles, AutoCloseable {
         drafts = directory.resolve("drafts");
         Directories.deleteTree(drafts);
         Directories.create(drafts);
-        copier.serve(KIND, id -> new FileCopier.Offer(root, List.of(pathOf(id))));
+        copier.serve(KIND, this::offer);
         peers.register(PeerMethod.KEEP_SHARED_FILE, this::keep);
         pricesDoubtedNanos = env.nanoTime();
         worker = new Worker(env, "shared-files", this::followView);
@@ -246,11 +249,11 @@ public final class SharedFiles implements LocalFiles, AutoCloseable {
     }
 
     private boolean fetchFromAny(View view, String id, Need need) {
-        return holders(view, id).stream().anyMatch(node -> fetch(id, node, need));
+        return FileSources.toAsk(view.topology().roster(), peers.self(), misses.getOrDefault(id, 0), env.random()).stream().anyMatch(node -> fetch(id, node, need));
     }
 
     private void noteWhether(boolean isHere, String id) {
-        if (!isHere && misses.merge(id, 1, Integer::sum) == 2 * TRIES_WITHIN_CELL) {
+        if (!isHere && misses.merge(id, 1, Integer::sum) == MISSES_TO_WARN) {
             LOG.warn(
                     "No node that answers has the shared file {}, or this disk has no room for it. Releases or reads may wait.",
                     id);
@@ -311,21 +314,13 @@ public final class SharedFiles implements LocalFiles, AutoCloseable {
         return sound.isPresent();
     }
 
-    /** The controller's nodes are sure to have the file, but a cell's heads spare them in a large cluster. */
-    private List<String> holders(View view, String id) {
-        Roster roster = view.topology().roster();
-        List<String> heads = Cells.of(roster).heads(peers.self());
-        List<String> controller = new ArrayList<>(roster.controller().members());
-        Collections.shuffle(controller, env.random());
-        Stream<String> rest =
-                heads.isEmpty() || heads.contains(peers.self()) || misses.getOrDefault(id, 0) >= TRIES_WITHIN_CELL
-                        ? Stream.concat(
-                                controller.stream(), roster.nodes().stream().map(NodeAddress::id))
-                        : Stream.empty();
-        return Stream.concat(heads.stream(), rest)
-                .distinct()
-                .filter(node -> !node.equals(peers.self()))
-                .toList();
+    /** Until the view names a file, only the controller's nodes copy it, and they have nobody else to ask. */
+    private FileCopier.Offer offer(String id) throws IOException {
+        Path file = pathOf(id);
+        View view = views.current();
+        return Files.size(file) > SMALL_BYTES && view != null && view.sharedFiles().contains(id)
+                ? new FileCopier.Offer(root, List.of(file), MOST_BORROWERS)
+                : new FileCopier.Offer(root, List.of(file));
     }
 
     private boolean fetch(String id, String node, Need need) {

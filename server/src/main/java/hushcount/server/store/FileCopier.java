@@ -49,8 +49,14 @@ public final class FileCopier implements AutoCloseable {
     /**
      * Files under a root. They are opened at once and copied at their length then, so they may afterwards be deleted,
      * replaced or appended to, but not overwritten.
+     *
+     * @param mostBorrowers a further node is refused while so many are copying the same files
      */
-    public record Offer(Path root, List<Path> files) {
+    public record Offer(Path root, List<Path> files, int mostBorrowers) {
+        public Offer(Path root, List<Path> files) {
+            this(root, files, Integer.MAX_VALUE);
+        }
+
         public static Offer wholeDirectory(Path root) throws IOException {
             return new Offer(root, Directories.filesUnder(root));
         }

@@ -40,7 +40,12 @@ final class FileLender implements AutoCloseable {
 
     private final class Loan {
         final List<OpenFile> files = new ArrayList<>();
+        final FileCopier.Offer offer;
         volatile long usedNanos = env.nanoTime();
+
+        Loan(FileCopier.Offer offer) {
+            this.offer = offer;
+        }
     }
 
     private interface Handler {
@@ -90,13 +95,8 @@ final class FileLender implements AutoCloseable {
             throw new IOException("this node offers no files of kind " + kind);
         }
         var offer = source.find(request.readString());
-        if (!freeLoans.tryAcquire()) {
-            throw new IOException("this node is already serving " + MOST_LOANS + " copies");
-        }
-        // Random, so that a loan from before a restart is not mistaken for a new one.
-        long id = env.random().nextLong();
-        var loan = new Loan();
-        loans.put(id, loan);
+        var loan = new Loan(offer);
+        long id = admit(loan);
         try {
             var listing = new ByteWriter().writeLong(id);
             for (Path file : offer.files()) {
@@ -110,6 +110,20 @@ final class FileLender implements AutoCloseable {
             release(id);
             throw e;
         }
+    }
+
+    private synchronized long admit(Loan loan) throws IOException {
+        long borrowers = loans.values().stream().filter(other -> other.offer.equals(loan.offer)).count();
+        if (borrowers >= loan.offer.mostBorrowers()) {
+            throw new IOException(borrowers + " nodes are already copying that from this node");
+        }
+        if (!freeLoans.tryAcquire()) {
+            throw new IOException("this node is already serving " + MOST_LOANS + " copies");
+        }
+        // Random, so that a loan from before a restart is not mistaken for a new one.
+        long id = env.random().nextLong();
+        loans.put(id, loan);
+        return id;
     }
 
     private byte[] read(ByteReader request) throws IOException {
