@@ -201,3 +201,15 @@ How long do events wait when a machine is destroyed, a zone is cut off and all l
 
 **The size.** The aim is 200 one-core, 4 GiB servers, but at that share the disks were nearly full before midnight with no machine lost. The day must also pass in about 100 minutes, at 16 times its own pace, or 20 million events a second.
 Among hundreds the slowest machine sets the pace, and 258 servers had failed at that rate. So there are 324 servers, which take 62,000 events a second each, and 70 producers on ten eight-core machines.
+
+**That run was lost** (e3832a16, 326 core-hours). The machine that held the cluster was shut down half an hour after the first event, and nothing had been fetched or checked. These figures were read while it ran:
+
+- The first events waited 190 s, while the catalogue spread.
+- As built, the cluster saturated at 12 to 14 million events a second, or about 40,000 a server, where each of nine servers had taken 122,000. A wave of splits cost 20 s.
+- It reached 19 million a second and 03:15 of the day, but only with two changes. A patched client skipped the cells' doors and sent to the leaders in rounds of 0.8 s. Slow machines were marked for maintenance, which also stops splits and moves.
+
+**The second try, planned before the run.** The question is the same. There are 673 core-hours left, and the start, the faults, the archive and a reserve take about 145. That leaves 17.8 core-µs for each of 107 billion events, where the first try's best was 21.3.
+So there are 246 servers, which is too few for cells, and at most ten eight-core machines of producers, each with one client. A server must then take 70,000 events a second. If two minutes show that it cannot, the day starts again at the largest scale that fits.
+Below 256 nodes the controller's five also hold shards, and here they publish 15 times a real minute, so those five get a second core.
+
+Three servers and one machine of producers first run for some minutes, to answer what a busy shared machine cannot: what does an event cost such a producer, and does the trained cache work on those processors?

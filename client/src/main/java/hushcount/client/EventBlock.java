@@ -71,7 +71,8 @@ final class EventBlock {
         indexes[count] = index;
         times[count] = timeMillis;
         valueBounds[++count] = values.size();
-        return count == indexes.length || values.size() >= Math.max(FULL_VALUE_BYTES, VALUE_BYTES_AN_EVENT * capacity());
+        return count == indexes.length
+                || values.size() >= Math.max(FULL_VALUE_BYTES, VALUE_BYTES_AN_EVENT * capacity());
     }
 
     /** Adds a run for each shard that has events here, and leaves the block empty. */

@@ -27,6 +27,23 @@ class DoorTest {
     }
 
     @Test
+    void aHeavyLoadGoesStraightToItsLeaderAndALightOneThroughTheDoorsAgain() {
+        EventBuffer heavy = sim.buffer(false, "track", "region");
+        for (int event = 0; event < 1200; event++) {
+            heavy.set(EventBuffer.EVENT_ID, "heavy" + event).set(EventBuffer.USER, "u");
+            heavy.set(2, "t").set(3, "US").add(1_772_000_000_000L + event * 60_000L);
+        }
+        sim.await(sim.send(heavy));
+        assertThat(sim.doors).isEmpty();
+        assertThat(sim.requests).isOne();
+
+        sim.await(sim.send(2000));
+        assertThat(sim.doors).hasSize(4);
+        assertThat(sim.requests).isOne();
+        assertThat(sim.ledgers.counted).hasSize(3200);
+    }
+
+    @Test
     void aSlowShardHoldsUpNoOtherOfItsCell() {
         sim.latencyMillis = part -> part.shard() == 0 ? 2500 : 20;
         Submission first = sim.send(2000);

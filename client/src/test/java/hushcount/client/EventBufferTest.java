@@ -36,6 +36,7 @@ class EventBufferTest {
         "9, 1, 9, 0",
         "9, 1, 100, 10",
         "700, 8, 8, 100",
+        "700, 36, 36, 5000",
         "3, 900, 1000, 100"
     })
     void aShardsBatchHasItsEventsInOrderByteForByte(int shards, int shortest, int longest, int expectedEvents) {
@@ -74,6 +75,18 @@ class EventBufferTest {
             assertThat(own.stream().flatMapToInt(run -> Arrays.stream(run.indexes)))
                     .isEqualTo(places);
         }
+    }
+
+    @Test
+    void aLargeBufferMakesOneRunForEachOfHundredsOfShards() {
+        Random random = new Random(1);
+        RouteTable route = new FakeLedgers(List.of(new RouteTable.Node("n", "unused", 1)), 700).route();
+        List<Given> events = IntStream.range(0, 30_000)
+                .mapToObj(_ -> text(random, 22, 22))
+                .map(text -> new Given(text.getBytes(UTF_8), text.getBytes(UTF_8), text, 1_772_000_000_000L))
+                .toList();
+
+        assertThat(fill(route, events, events.size()).contents().runs()).hasSize(700);
     }
 
     /** Spoils the caller's bytes after each event, as a parser's next record would. */

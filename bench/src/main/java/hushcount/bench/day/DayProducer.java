@@ -1,10 +1,5 @@
 package hushcount.bench.day;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.Supplier;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ExecutorService;
-import java.util.Collections;
 import hushcount.bench.day.ConductorLink.Orders;
 import hushcount.bench.fleet.Bookkeeper;
 import hushcount.bench.fleet.Books;
@@ -24,15 +19,20 @@ import hushcount.generator.load.Share;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -56,7 +56,9 @@ final class DayProducer implements Callable<Integer> {
     @Option(names = "--producer", paramLabel = "I/N", converter = Amounts.Producer.class, description = "From 0.")
     private Share share = Share.ALL;
 
-    @Option(names = "--threads", description = "Threads that make events. They share one client, whose requests are then larger.")
+    @Option(
+            names = "--threads",
+            description = "Threads that make events. They share one client, whose requests are then larger.")
     private int threads = 1;
 
     @Option(names = "--out", required = true, description = "The folder for the summary.")
@@ -102,7 +104,10 @@ final class DayProducer implements Callable<Integer> {
         });
         Thread.startVirtualThread(following);
         try {
-produceOnAllThreads(traffic, () -> raw.around(keeper.around(hourly.around(new ClientSender(client, traffic.model())))), following);
+            produceOnAllThreads(
+                    traffic,
+                    () -> raw.around(keeper.around(hourly.around(new ClientSender(client, traffic.model())))),
+                    following);
             Deadline.after(DRAIN).await(following::isDone);
         } finally {
             client.abort();
@@ -196,7 +201,10 @@ produceOnAllThreads(traffic, () -> raw.around(keeper.around(hourly.around(new Cl
 
     /** A fast producer has many shards to divide a batch among, and a larger batch adds no wait that matters. */
     private long batchEvents() {
-        return Math.clamp(Math.round(orders.rate() / share.parts() * BURST_NANOS / 1e9), Sender.MOST_EVENTS, LARGEST_BATCH_EVENTS);
+        return Math.clamp(
+                Math.round(orders.rate() / share.parts() * BURST_NANOS / 1e9),
+                Sender.MOST_EVENTS,
+                LARGEST_BATCH_EVENTS);
     }
 
     private void awaitTurn(long events) throws InterruptedException {

@@ -1,11 +1,11 @@
 package hushcount.bench.day;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
 import hushcount.bench.fleet.Sample;
 import hushcount.generator.Event;
 import hushcount.generator.load.Sender;
 import hushcount.wire.Verdicts;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -49,7 +49,7 @@ final class RawCounter {
         int key = polls.get(day).keys().numberOf(Sample.keyOf(event));
         if (key != Sample.NONE) {
             int[] counts = days.get(day).byMoment().get(Poll.firstMomentWith(minute % DayLoad.DAY_MINUTES));
-int _ = (int) COUNTS.getAndAdd(counts, key, 1);
+            int _ = (int) COUNTS.getAndAdd(counts, key, 1);
         }
     }
 

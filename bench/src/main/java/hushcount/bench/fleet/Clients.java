@@ -26,7 +26,8 @@ public final class Clients {
     }
 
     /** The same for a client that several threads fill. */
-    public static HushcountClient connect(Connection connection, Share share, int threads) throws IOException, InterruptedException {
+    public static HushcountClient connect(Connection connection, Share share, int threads)
+            throws IOException, InterruptedException {
         int memoryBytes = (int) Math.min(Integer.MAX_VALUE, (long) threads * MEMORY_BYTES);
         List<URI> urls = new ArrayList<>(connection.urls());
         Collections.rotate(urls, -share.part());

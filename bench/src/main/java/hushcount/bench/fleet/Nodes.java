@@ -85,7 +85,8 @@ public final class Nodes {
     /** Waits until every node has answered with 200, and tells whether that was in time. */
     public boolean awaitAll(Function<Api, Api.Response> question, Duration patience) {
         Deadline deadline = Deadline.after(patience);
-        return apis.stream().map(node -> async(() -> awaitSuccess(node, question, deadline))).toList().stream().allMatch(CompletableFuture::join);
+        return apis.stream().map(node -> async(() -> awaitSuccess(node, question, deadline))).toList().stream()
+                .allMatch(CompletableFuture::join);
     }
 
     private static boolean awaitSuccess(Api node, Function<Api, Api.Response> question, Deadline deadline) {

@@ -1,9 +1,9 @@
 package hushcount.generator.load;
 
-import java.util.Arrays;
 import hushcount.generator.Event;
 import hushcount.generator.EventText;
 import hushcount.generator.Model;
+import java.util.Arrays;
 
 /** Spelt events, as an application holds them just before it calls a client library. */
 public final class TextBatch {

@@ -38,7 +38,10 @@ final class FileSources {
     private static List<String> neighbours(Roster roster, String self, int failedTries) {
         List<String> nodes = roster.nodes().stream().map(NodeAddress::id).toList();
         int position = nodes.indexOf(self);
-        IntStream distances = IntStream.iterate(1, distance -> distance < nodes.size(), distance -> distance < NEAREST_NEIGHBOURS ? distance + 1 : 2 * distance);
+        IntStream distances = IntStream.iterate(
+                1,
+                distance -> distance < nodes.size(),
+                distance -> distance < NEAREST_NEIGHBOURS ? distance + 1 : 2 * distance);
         return IntStream.concat(distances, IntStream.of(failedTries))
                 .mapToObj(distance -> nodes.get(Math.floorMod(position + distance, nodes.size())))
                 .toList();

@@ -2,15 +2,12 @@ package hushcount.server.catalogue;
 
 import hushcount.env.Environment;
 import hushcount.privacy.Prices;
-import hushcount.server.identity.NodeAddress;
 import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
 import hushcount.server.store.Directories;
 import hushcount.server.store.DiskGuard;
 import hushcount.server.store.FileCopier;
-import hushcount.server.view.Cells;
 import hushcount.server.view.ClusterView;
-import hushcount.server.view.Roster;
 import hushcount.server.view.StoredCatalogue;
 import hushcount.server.view.View;
 import hushcount.server.view.Worker;
@@ -249,7 +246,9 @@ public final class SharedFiles implements LocalFiles, AutoCloseable {
     }
 
     private boolean fetchFromAny(View view, String id, Need need) {
-        return FileSources.toAsk(view.topology().roster(), peers.self(), misses.getOrDefault(id, 0), env.random()).stream().anyMatch(node -> fetch(id, node, need));
+        return FileSources.toAsk(view.topology().roster(), peers.self(), misses.getOrDefault(id, 0), env.random())
+                .stream()
+                .anyMatch(node -> fetch(id, node, need));
     }
 
     private void noteWhether(boolean isHere, String id) {
@@ -318,7 +317,9 @@ public final class SharedFiles implements LocalFiles, AutoCloseable {
     private FileCopier.Offer offer(String id) throws IOException {
         Path file = pathOf(id);
         View view = views.current();
-        return Files.size(file) > SMALL_BYTES && view != null && view.sharedFiles().contains(id)
+        return Files.size(file) > SMALL_BYTES
+                        && view != null
+                        && view.sharedFiles().contains(id)
                 ? new FileCopier.Offer(root, List.of(file), MOST_BORROWERS)
                 : new FileCopier.Offer(root, List.of(file));
     }

@@ -113,7 +113,9 @@ final class FileLender implements AutoCloseable {
     }
 
     private synchronized long admit(Loan loan) throws IOException {
-        long borrowers = loans.values().stream().filter(other -> other.offer.equals(loan.offer)).count();
+        long borrowers = loans.values().stream()
+                .filter(other -> other.offer.equals(loan.offer))
+                .count();
         if (borrowers >= loan.offer.mostBorrowers()) {
             throw new IOException(borrowers + " nodes are already copying that from this node");
         }

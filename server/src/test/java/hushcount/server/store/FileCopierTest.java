@@ -1,9 +1,12 @@
 package hushcount.server.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import hushcount.env.Environment;
+import hushcount.fixtures.Eventually;
 import hushcount.rpc.RpcException;
 import hushcount.rpc.RpcHandler;
 import hushcount.server.peer.PeerMethod;
@@ -104,6 +107,22 @@ class FileCopierTest {
         assertThatThrownBy(() -> borrower.fetch("a", "things", "source", target))
                 .isInstanceOf(DamagedFileException.class);
         assertThat(target).doesNotExist();
+    }
+
+    @Test
+    void anOfferWithAllItsBorrowersRefusesAnotherUntilOneIsDone() throws IOException {
+        lender.serve("scarce", _ -> new FileCopier.Offer(source, List.of(source.resolve("inner/large")), 1));
+        Path other = target.resolveSibling("other");
+        borrower.fetch("a", "scarce", "large", target, _ -> {
+            assertThatThrownBy(() -> borrower.fetch("a", "scarce", "large", other))
+                    .hasMessageContaining("already copying");
+            assertThatCode(() -> borrower.fetch("a", "things", "source", other)).doesNotThrowAnyException();
+            return true;
+        });
+        Eventually.await(
+                "the loan is returned",
+                () -> catchThrowable(() -> borrower.fetch("a", "scarce", "large", other)) == null);
+        assertThat(Files.readAllBytes(other.resolve("inner/large"))).isEqualTo(large);
     }
 
     @Test
