@@ -1,5 +1,7 @@
 package hushcount.bench.day;
 
+import java.util.stream.Stream;
+import java.util.Arrays;
 import hushcount.bench.Figures;
 import hushcount.bench.Gauges;
 import hushcount.bench.Latest;
@@ -85,6 +87,7 @@ final class DayConductor implements Callable<Integer> {
     private final List<Poll.Answers> polled = new CopyOnWriteArrayList<>();
     private final Figures figures = new Figures();
     private long beganNanos;
+    private long earlierSeconds;
 
     record Conducted(
             String run,
@@ -101,18 +104,10 @@ final class DayConductor implements Callable<Integer> {
         Nodes nodes = new Nodes(connection, Role.OPERATOR, 0);
         Analyst analyst = new Analyst(nodes, new Sample(traffic), load.span());
         List<Poll> polls = Poll.ofDays(traffic, load.days());
-        Api.Response latest = nodes.ask(Latest::ask);
-        if (latest.headers().firstValue("Hushcount-Test").isEmpty() || latest.status() != 404) {
-            throw new Failure("the day needs a new cluster, made with --test-clock " + DayLoad.CLOCK_START);
-        }
-        if (traffic.model().discography().isPresent()) {
-            storeCatalogue(traffic.model());
-        }
-        setClock(nodes, load.span().minute(-1));
-        Analyst.await(nodes, load.span().minute(-2));
-        // A real day leaves the catalogue the hour before midnight to reach every node.
-        if (!nodes.awaitAll(api -> api.get("/v1/catalogue"), CATALOGUE_PATIENCE)) {
-            System.err.println("not every node has the catalogue, so the first events may wait for it");
+        if (load.firstMinute() == 0) {
+            prepare(nodes, traffic);
+        } else {
+            resume(analyst);
         }
         boolean finished = false;
         try (Producers producers = new Producers(load.conductor(), load.span().minutes(), rate)) {
@@ -146,6 +141,40 @@ final class DayConductor implements Callable<Integer> {
         return 0;
     }
 
+    private void prepare(Nodes nodes, Traffic traffic) throws IOException {
+        Api.Response latest = nodes.ask(Latest::ask);
+        if (latest.headers().firstValue("Hushcount-Test").isEmpty() || latest.status() != 404) {
+            throw new Failure("the day needs a new cluster, made with --test-clock " + DayLoad.CLOCK_START);
+        }
+        if (traffic.model().discography().isPresent()) {
+            storeCatalogue(traffic.model());
+        }
+        setClock(nodes, load.span().minute(-1));
+        Analyst.await(nodes, load.span().minute(-2));
+        // A real day leaves the catalogue the hour before midnight to reach every node.
+        if (!nodes.awaitAll(api -> api.get("/v1/catalogue"), CATALOGUE_PATIENCE)) {
+            System.err.println("not every node has the catalogue, so the first events may wait for it");
+        }
+    }
+
+    /** Takes over the record that the stopped conductor left. */
+    private void resume(Analyst analyst) throws IOException {
+        Conducted earlier = new RunFiles(out).observer(Conducted.class);
+        RunFiles.requireOneRun(earlier.run(), Stream.of(load.describe()));
+        long[] headSums = earlier.published().headSums();
+        if (headSums.length != load.firstMinute()) {
+            throw new Failure("the run was stopped after " + headSums.length + " minutes");
+        }
+        for (int minute = 0; minute < load.firstMinute(); minute++) {
+            analyst.readNext();
+        }
+        if (earlier.published().changed() > 0 || !Arrays.equals(headSums, analyst.published().headSums())) {
+            throw new Failure("published values changed");
+        }
+        hours.addAll(earlier.hours());
+        earlierSeconds = earlier.figures().required("stopped_s").asLong();
+    }
+
     private void storeCatalogue(Model model) throws IOException {
         int firstDay = (int) Duration.between(Instant.EPOCH, DayLoad.MIDNIGHT).toDays();
         Path file = Files.createTempFile("catalogue", ".csv");
@@ -161,9 +190,9 @@ final class DayConductor implements Callable<Integer> {
 
     private void moveClock(Nodes nodes, Producers producers, Pace pace, Future<Void> reading)
             throws InterruptedException, ExecutionException {
-        setClock(nodes, load.span().first());
+        setClock(nodes, load.span().minute(load.firstMinute()));
         long began = System.nanoTime();
-        for (int minute = 0; minute < producers.minutes(); minute++) {
+        for (int minute = load.firstMinute(); minute < producers.minutes(); minute++) {
             producers.open(minute);
             long events = pace.dueBefore(TimeUnit.MINUTES.toNanos(minute + 1))
                     - pace.dueBefore(TimeUnit.MINUTES.toNanos(minute));
@@ -197,7 +226,7 @@ final class DayConductor implements Callable<Integer> {
         Histogram hourLags = new Histogram(2);
         Histogram hourLookUps = new Histogram(2);
         List<CompletableFuture<Boolean>> scrapes = new ArrayList<>();
-        for (int minute = 0; minute < producers.minutes(); minute++) {
+        for (int minute = load.firstMinute(); minute < producers.minutes(); minute++) {
             long ended = endedNanos.take();
             Instant time = load.span().minute(minute);
             Analyst.await(nodes, time);
@@ -259,7 +288,7 @@ final class DayConductor implements Callable<Integer> {
     }
 
     private long seconds() {
-        return TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - beganNanos);
+        return earlierSeconds + TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - beganNanos);
     }
 
     private void save(Analyst analyst, boolean finished) throws IOException {

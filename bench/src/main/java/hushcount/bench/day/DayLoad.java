@@ -43,6 +43,9 @@ final class DayLoad {
             description = "Where the conductor listens for the producers, such as http://driver:7800.")
     private URI conductor = URI.create("");
 
+    @Option(names = "--resume", paramLabel = "MINUTES", description = "Go on with a run that was stopped after so many minutes.")
+    private int firstMinute;
+
     static Span span(int days) {
         return new Span(MIDNIGHT, days * DAY_MINUTES + MINUTES_AFTER, days * DAY_MINUTES - 1);
     }
@@ -53,6 +56,10 @@ final class DayLoad {
 
     int days() {
         return days;
+    }
+
+    int firstMinute() {
+        return firstMinute;
     }
 
     URI conductor() {

@@ -80,6 +80,7 @@ final class DayProducer implements Callable<Integer> {
 
     record Summary(
             String run,
+            int firstMinute,
             int producers,
             long mostMinutesBehind,
             Books books,
@@ -89,6 +90,7 @@ final class DayProducer implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException, ExecutionException {
         Traffic traffic = load.traffic();
+        sent = eventsIn(traffic.pace(), load.firstMinute());
         Bookkeeper keeper = new Bookkeeper(new Sample(traffic), load.span());
         HourlyVerdicts hourly =
                 new HourlyVerdicts(load.span(), () -> load.span().minute(orders.minute()));
@@ -116,6 +118,7 @@ final class DayProducer implements Callable<Integer> {
                             share,
                             new Summary(
                                     load.describe(),
+load.firstMinute(),
                                     share.parts(),
                                     mostMinutesBehind,
                                     keeper.books(),

@@ -1,5 +1,7 @@
 package hushcount.bench.day;
 
+import java.util.HashMap;
+import java.util.Map;
 import hushcount.bench.Figures;
 import hushcount.bench.day.ClusterHour.Times;
 import hushcount.bench.day.DayConductor.Conducted;
@@ -53,7 +55,7 @@ final class DayReport implements Callable<Integer> {
         }
         List<Books> books = summaries.stream().map(Summary::books).toList();
         Reconciliation reconciliation = new Reconciliation(
-                DayLoad.span(conducted.days()), summaries.getFirst().producers(), books, conducted.published());
+                DayLoad.span(conducted.days()), expectedFiles(summaries), books, conducted.published());
         reconciliation.note(
                 books.stream()
                         .mapToLong(own -> own.verdicts().getOrDefault("late", 0L))
@@ -61,6 +63,13 @@ final class DayReport implements Callable<Integer> {
                 "events turned late while they waited");
         reconciliation.note(conducted.finished() ? 0 : 1, "conductor stopped before the end");
         return reconciliation.print(figures);
+    }
+
+    /** A run that was resumed has a set of producers for each part. */
+    private static int expectedFiles(List<Summary> summaries) {
+        Map<Integer, Integer> byPart = new HashMap<>();
+        summaries.forEach(summary -> byPart.put(summary.firstMinute(), summary.producers()));
+        return byPart.values().stream().mapToInt(Integer::intValue).sum();
     }
 
     private static Figures day(int day, List<ClusterHour> hours, List<Summary> summaries, Poll.Answers polled) {
