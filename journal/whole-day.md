@@ -213,3 +213,13 @@ So there are 246 servers, which is too few for cells, and at most ten eight-core
 Below 256 nodes the controller's five also hold shards, and here they publish 15 times a real minute, so those five get a second core.
 
 Three servers and one machine of producers first run for some minutes, to answer what a busy shared machine cannot: what does an event cost such a producer, and does the trained cache work on those processors?
+A producer took 2.1 µs an event, and the cache worked.
+
+**The second try** (e7e70792) began at the full scale.
+
+- The catalogue's 270 MB were made, stored and copied to all nodes in under 90 s, the producers' start included.
+- Without cells it saturated at 12 million events a second, with the median server 15% idle. A node asked for rows 400 times a second, against 17 Raft messages and 15 batches of events. A test minute of 5 s makes every link deliver that much more often.
+- `cluster.cell_size = 15` was applied at 00:33, under load. The calls for rows fell to 100 a second, and the cluster took 17 million with the median server 30% idle.
+- The producers needed only 1.5 µs an event, so four of their nine machines were a waste of a tenth of the budget. The run was stopped at 03:55 and went on 25 s later with five, for which `--resume` was written.
+- The shards split twice, from 01:05 and from about 03:55. During the second wave and the moves after it, the cluster took 10 to 16 million.
+- At 05:50 two servers had no idle time, the next busiest had 40%, and the median 63%. Those two gave up their leads, and one was 1.3 GB behind with its checkpoints by 07:10.

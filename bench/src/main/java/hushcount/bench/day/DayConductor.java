@@ -1,7 +1,5 @@
 package hushcount.bench.day;
 
-import java.util.stream.Stream;
-import java.util.Arrays;
 import hushcount.bench.Figures;
 import hushcount.bench.Gauges;
 import hushcount.bench.Latest;
@@ -28,6 +26,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
@@ -40,6 +39,7 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -168,7 +168,8 @@ final class DayConductor implements Callable<Integer> {
         for (int minute = 0; minute < load.firstMinute(); minute++) {
             analyst.readNext();
         }
-        if (earlier.published().changed() > 0 || !Arrays.equals(headSums, analyst.published().headSums())) {
+        if (earlier.published().changed() > 0
+                || !Arrays.equals(headSums, analyst.published().headSums())) {
             throw new Failure("published values changed");
         }
         hours.addAll(earlier.hours());

@@ -43,7 +43,10 @@ final class DayLoad {
             description = "Where the conductor listens for the producers, such as http://driver:7800.")
     private URI conductor = URI.create("");
 
-    @Option(names = "--resume", paramLabel = "MINUTES", description = "Go on with a run that was stopped after so many minutes.")
+    @Option(
+            names = "--resume",
+            paramLabel = "MINUTES",
+            description = "Go on with a run that was stopped after so many minutes.")
     private int firstMinute;
 
     static Span span(int days) {

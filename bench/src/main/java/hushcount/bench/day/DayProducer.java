@@ -118,7 +118,7 @@ final class DayProducer implements Callable<Integer> {
                             share,
                             new Summary(
                                     load.describe(),
-load.firstMinute(),
+                                    load.firstMinute(),
                                     share.parts(),
                                     mostMinutesBehind,
                                     keeper.books(),

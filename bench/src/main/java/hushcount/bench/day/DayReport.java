@@ -1,7 +1,5 @@
 package hushcount.bench.day;
 
-import java.util.HashMap;
-import java.util.Map;
 import hushcount.bench.Figures;
 import hushcount.bench.day.ClusterHour.Times;
 import hushcount.bench.day.DayConductor.Conducted;
@@ -14,7 +12,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
