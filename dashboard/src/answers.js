@@ -11,7 +11,8 @@ const MEANINGS = {
   good: "Its 95% interval lies within 10% of it.",
   fair: "Its 95% interval lies within 30% of it.",
   rough: "Its 95% interval reaches further than 30% from it.",
-  "at least": "This is the count after caps. They may have refused many more events.",
+  "at least":
+    "This is the count after caps. It leaves out any events that they refused, so quote the interval's lower end.",
   noise: "Noise alone could give this figure.",
   delayed: "Many events arrived late and count in another period than their own, so a rise or fall may be the feed's.",
 };

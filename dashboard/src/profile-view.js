@@ -7,7 +7,7 @@ import { labelsOf, valueOf } from "./keys.js";
 import { nameOfValue } from "./places.js";
 import { comparedNames, MOST_COMPARED } from "./profile.js";
 import { showTrends } from "./trends.js";
-import { formatLength } from "./time.js";
+import { formatExactLength, formatLength } from "./time.js";
 
 /** @typedef {import("./profile.js").Profile} Profile */
 
@@ -91,6 +91,12 @@ export function showProfile(profile, largestRows) {
 function noteOn({ subjects, hourly }) {
   const missing = Math.max(...subjects.map(({ total }) => total?.missing_minutes ?? 0));
   return [
+    ...subjects
+      .filter(({ unknown }) => unknown)
+      .map(
+        ({ name }) =>
+          `"${name}" is neither listed today nor in the catalogue. A misspelt id, or a title in its place, reads as noise.`,
+      ),
     missing > 0 && `Up to ${formatLength(missing)} have no release, and are left out.`,
     subjects.some(({ periods }) => periods.some((row) => row.delayed)) &&
       `The feed was delayed in some ${hourly ? "hours" : "days"}, so a rise or fall there may be the feed's.`,
@@ -100,7 +106,7 @@ function noteOn({ subjects, hourly }) {
 }
 
 /** @param {Profile} profile */
-function showTotals({ subjects, unit }) {
+function showTotals({ subjects, unit, aligned, sharedMinutes, to, today }) {
   const counted = unit.caps.per_key === 1 ? "Daily listeners of its tracks, added up" : "Events";
   keep(
     byId("profile-totals"),
@@ -125,7 +131,13 @@ function showTotals({ subjects, unit }) {
       value.className = !answer || isDoubtful(answer) ? "value muted" : "value";
       fill(value, answer ? formatNumber(answer.value) : "Not published");
       fill(interval, answer && `${answer.interval} `, answer && qualityOf(answer));
-      fill(since, `${counted} ${from === released ? "since release on" : "from"} ${from}`);
+      const span = aligned
+        ? `in the first ${formatExactLength(sharedMinutes)} since release on ${released}`
+        : to < today
+          ? `from ${from} to ${to}`
+          : `${from === released ? "since release on" : "from"} ${from}`;
+      const gap = total?.missing_minutes ? `, less ${formatExactLength(total.missing_minutes)} without counts` : "";
+      fill(since, `${counted} ${span}${gap}`);
     },
   );
 }

@@ -5,7 +5,7 @@ import { ifAbsent, Problem, readRows, urlOf } from "./api.js";
 import { groupsAmong } from "./catalogue.js";
 import { inUnitOf } from "./figures.js";
 import { subjectOf, viewsOf } from "./keys.js";
-import { DAY, formatDay, formatMinute, parseMinute } from "./time.js";
+import { DAY, formatDay, formatMinute, parseMinute, startOfDay } from "./time.js";
 
 const USUAL_DAYS = 7;
 /** A release's page starts at the release for so long. */
@@ -17,6 +17,7 @@ export const MOST_COMPARED = 4;
  * @typedef {object} Subject
  * @property {string} name
  * @property {string} title
+ * @property {boolean} unknown whether it is a track that the catalogue lacks and that is not listed
  * @property {string | undefined} released its date, if the catalogue has a full one
  * @property {number | undefined} releasedAt its minute, if the catalogue has a time
  * @property {string} from
@@ -96,7 +97,9 @@ export async function loadProfile(scene, kind) {
       // The node knows the zones, and refuses one that does not exist.
       const rows = await readRows(urlOf("counts"), { minute: latest, zone, keys: keysOf(name), ...byDate });
       const release = releaseOf(isTrack || kind === "album" ? rows : [], zone);
-      return { name, title: String((isTrack && rows[0]?.title) || name), ...release };
+      const unknown = isTrack && !rows[0]?.listed && columns.every((column) => !rows[0]?.[column]);
+      const start = release.releasedAt ?? (release.released ? startOfDay(release.released, zone) : Infinity);
+      return { name, title: String((isTrack && rows[0]?.title) || name), unknown, start, ...release };
     }),
   );
 
@@ -107,7 +110,7 @@ export async function loadProfile(scene, kind) {
   const from = setting("from", address) || (isNew ? released : daysAfter(to, 1 - USUAL_DAYS));
   const days = daysFrom(from, to);
   if (!(days >= 1)) throw new Problem(400, "The first day must be a date that is not after the last.");
-  const canAlign = described.length > 1 && described.every((one) => one.released && one.released <= today);
+  const canAlign = described.length > 1 && described.every((one) => one.start <= minute);
   const aligned = canAlign && setting("align", address) === "release";
 
   /**
@@ -118,6 +121,11 @@ export async function loadProfile(scene, kind) {
     const last = daysAfter(first, days - 1);
     return { minute: last < today ? last : latest, since: first, zone };
   }
+  // Aligned totals stand side by side, so each covers only as long as the newest has been out.
+  const sharedMinutes = Math.min(days * DAY, ...described.map(({ start }) => minute + 1 - start));
+  /** @param {number} start */
+  const spanOfTotal = (start) =>
+    aligned ? { minute: formatMinute(start + sharedMinutes - 1), since: `${sharedMinutes}m`, zone } : daysAt(from);
   // A young cluster has fewer days than were asked for.
   const own = { ...daysAt(from), keys: keysOf(names[0] ?? ""), group_by: [] };
   const [covered] = aligned
@@ -131,25 +139,23 @@ export async function loadProfile(scene, kind) {
     described.map(async (one) => {
       const first = (aligned && one.released) || from;
       const start = aligned && hourly ? one.releasedAt : undefined;
-      const span = start
-        ? { minute: formatMinute(Math.min(minute, start + days * DAY - 1)), since: formatMinute(start - 1), zone }
-        : daysAt(first);
+      const last = start ? formatMinute(Math.min(minute, start + days * DAY - 1)) : daysAt(first).minute;
       const sum = { keys: keysOf(one.name), group_by: [] };
       const [totals, periods] = await Promise.all([
-        readRows(urlOf("counts"), { ...span, ...sum }),
+        readRows(urlOf("counts"), { ...spanOfTotal(one.start), ...sum }).catch(ifUnpublished),
         readRows(urlOf("series"), {
           from: start ? formatMinute(start) : first,
-          to: span.minute,
+          to: last,
           zone,
           per: hourly ? "1h" : "1d",
           ...sum,
-        }),
-      ]).catch(ifUnpublished);
+        }).catch(ifUnpublished),
+      ]);
       return {
         ...one,
         from: first,
-        total: totals?.map(inUnitOf(whole))[0],
-        periods: (periods ?? []).map(inUnitOf(whole)),
+        total: totals.map(inUnitOf(whole))[0],
+        periods: periods.map(inUnitOf(whole)),
       };
     }),
   );
@@ -158,11 +164,29 @@ export async function loadProfile(scene, kind) {
   const breakdowns = await Promise.all(
     qualifiers.flatMap((field) => {
       const parts = columns.includes(field) ? undefined : viewWith(scene, [field]);
-      const question = { ...daysAt(subjects[0]?.from ?? from), keys: keysOf(names[0] ?? ""), group_by: [field] };
+      const question = {
+        ...spanOfTotal(described[0]?.start ?? minute),
+        keys: keysOf(names[0] ?? ""),
+        group_by: [field],
+      };
       return parts && !(field in narrowed) ? loadBreakdown(field, parts, question) : [];
     }),
   );
-  return { kind, zone, from, to, today, hourly, canAlign, aligned, subjects, breakdowns, narrowed, unit: whole };
+  return {
+    kind,
+    zone,
+    from,
+    to,
+    today,
+    hourly,
+    canAlign,
+    aligned,
+    sharedMinutes,
+    subjects,
+    breakdowns,
+    narrowed,
+    unit: whole,
+  };
 }
 
 /** @typedef {NonNullable<Awaited<ReturnType<typeof loadProfile>>>} Profile */
@@ -170,7 +194,7 @@ export async function loadProfile(scene, kind) {
 /**
  * A release may lie before the cluster, or past its retention.
  * @param {unknown} error
- * @returns {Row[][]}
+ * @returns {Row[]}
  */
 function ifUnpublished(error) {
   if (error instanceof Problem && [404, 410].includes(error.status)) return [];

@@ -24,3 +24,28 @@ export function formatLength(minutes) {
     minutes < 2 * HOUR ? [minutes, "minute"] : minutes < 2 * DAY ? [minutes / HOUR, "hour"] : [minutes / DAY, "day"];
   return Math.floor(amount).toLocaleString("en", { style: "unit", unit, unitDisplay: "long" });
 }
+
+/**
+ * Unlike {@link formatLength}, it rounds nothing away.
+ * @param {number} minutes
+ */
+export function formatExactLength(minutes) {
+  const day = minutes < 2 * DAY ? 0 : Math.floor(minutes / DAY);
+  return Object.entries({ day, hour: Math.floor((minutes - day * DAY) / HOUR), minute: minutes % HOUR })
+    .filter(([, amount]) => amount > 0)
+    .map(([unit, amount]) => amount.toLocaleString("en", { style: "unit", unit, unitDisplay: "long" }))
+    .join(" ");
+}
+
+/**
+ * The first minute of a date in a zone.
+ * @param {string} day
+ * @param {string} timeZone
+ */
+export function startOfDay(day, timeZone) {
+  const dates = new Intl.DateTimeFormat("sv", { timeZone });
+  let minute = parseMinute(day) - DAY;
+  // Every zone's offset is a whole number of quarter hours.
+  while (dates.format(minute * MILLIS) < day) minute += HOUR / 4;
+  return minute;
+}

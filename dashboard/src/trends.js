@@ -54,7 +54,7 @@ export function showTrends(profile) {
   );
   say(
     "trends-legend",
-    `${estimated ? "Estimated events" : "Count after caps"} per ${hourly ? "hour" : "day"}, with 95% intervals. A ring marks a period that is unfinished or was delayed.`,
+    `${estimated ? "Estimated events" : "Count after caps"} per ${hourly ? "hour" : "day"}, with 95% intervals. A ring marks a period that is unfinished or was delayed.${estimated ? " A gap is a period without an estimate: point at it for its count." : ""}`,
   );
   const frame = byId("trends");
   const size = () => ({ width: frame.clientWidth, height: frame.clientHeight });

@@ -43,7 +43,7 @@ test("sets two albums side by side, by the clock or by hours since release", asy
   await page.keyboard.press("Enter");
   await shows(page, "#profile-totals", /High Noon✕140.*from 2026-03-06/);
   await follow(page, "Since release");
-  await shows(page, "#profile-totals", /High Noon✕790.*since release on 2026-03-05/);
+  await shows(page, "#profile-totals", /High Noon✕790.*first 30 hours since release on 2026-03-05/);
   // The chart has the 48 hours of the earlier album's first two days.
   for (let hour = 48; hour >= 6; hour--) await page.locator("#trends").press("ArrowLeft");
   await shows(page, "#trends-readout", /^Hour 6Low Tide 1,200 .*High Noon 700 /);
@@ -51,10 +51,27 @@ test("sets two albums side by side, by the clock or by hours since release", asy
   await shows(page, "#profile-totals > :only-child", "Low Tide");
 });
 
+test("starts a release that has only a date at the zone's midnight", async () => {
+  const page = await open({
+    page: "album",
+    name: "High Noon",
+    with: "Low Tide",
+    align: "release",
+    zone: "Asia/Kolkata",
+  });
+  await shows(
+    page,
+    "#profile-totals",
+    /High Noon\D*790.*first 35 hours 30 minutes.*Low Tide✕1,600.*first 35 hours 30 minutes/,
+  );
+  await shows(page, "#profile-parts", /United States790/);
+});
+
 test("takes any days in any time zone, and says what has no release", async () => {
   const page = await open({ page: "artist", name: "Ada", to: "2026-03-06" });
   await shows(page, "#profile-totals .value", /^1,200$/);
   await shows(page, "#profile-note", "3 days have no release");
+  await shows(page, "#profile-totals", "from 2026-02-28 to 2026-03-06, less 3 days without counts");
   await page.getByLabel("Time zone").selectOption("America/New_York");
   await shows(page, "#profile-totals .value", /^1,600$/);
   await page.locator("#trends").press("ArrowLeft");
@@ -63,6 +80,7 @@ test("takes any days in any time zone, and says what has no release", async () =
 
 test("names a track by its title, and says so when a name is unknown", async () => {
   await shows(await open({ page: "track", name: "a2" }), "#profile-totals", /Velvet.*200.*since release/);
+  await shows(await open({ page: "track", name: "Velvet" }), "#profile-note", "a title in its place");
   await shows(await open({ page: "album", name: "Low Tide", with: "Nothing" }), "#problem", `album "Nothing"`);
 });
 
@@ -74,7 +92,9 @@ test("aligns albums by their times of release, whatever the date of an earlier s
     { track: "b1", album: "High Noon", released: "2026-03-05T03:30Z" },
   ]);
   const page = await open({ page: "album", name: "Low Tide", with: "High Noon", align: "release" });
-  await shows(page, "#profile-totals", /Low Tide\D*1,600.*since release on 2026-03-06.*High Noon✕790/);
+  await shows(page, "#profile-totals", /Low Tide\D*1,600.*first 25 hours since release on 2026-03-06.*High Noon/);
+  // Its next 90 plays came in its 26th hour, which the newer album has not had yet.
+  await shows(page, "#profile-totals", /High Noon✕700.*first 25 hours since release on 2026-03-05/);
   for (let hour = 49; hour >= 3; hour--) await page.locator("#trends").press("ArrowLeft");
   await shows(page, "#trends-readout", /^Hour 3Low Tide 0 .*High Noon 700 /);
 });

@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING, Any
 if TYPE_CHECKING:
     import pandas
 
-_TIMES = ("minute", "change_since", "earlier_minute", "delayed_as_of")
+_TIMES = ("minute", "change_since", "earlier_minute", "delayed_as_of", "counted_until")
 
 
 @dataclass(frozen=True)

@@ -36,6 +36,23 @@ paths:
           description: For producers that keep a position for each cluster, as the Kafka connector does.
           content: {application/json: {schema: {type: object, required: [cluster], properties: {cluster: {type: string}}}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/ingest/clock:
+    get:
+      summary: The cluster's clock, and how far from it an event's time may be (role ingest)
+      responses:
+        "200":
+          description: The limits are today's. A test clock moves only when an operator moves it.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [clock, test_clock, lateness_seconds, earliness_seconds]
+                properties:
+                  clock: {type: string, format: date-time}
+                  test_clock: {type: boolean}
+                  lateness_seconds: {type: integer}
+                  earliness_seconds: {type: integer}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/ingest/bookmarks:
     get:
       summary: How far a connector has read each partition (role ingest)
@@ -644,6 +661,8 @@ components:
         missing_minutes: {description: "How many minutes of the period asked for have no release, and so are not in the change.", type: integer}
         delayed: {description: "Whether many delayed events moved into the change's period or out of it. Null if one of its days has an estimator_version under 4.", type: [boolean, "null"]}
         delayed_as_of: {description: The last release whose events delayed takes in. It moves on until the lateness has passed., type: [string, "null"], format: date-time}
+        counted_until: {description: "Of the watch list: the last minute whose events are in the row. Null before the watch.", type: [string, "null"], format: date-time}
+        watched_minutes: {description: "Of the watch list: how many minutes of the period, or of the day so far, lie in the watch. With 0, nothing was measured.", type: [integer, "null"]}
         listed: {type: boolean}
         unconfirmed: {description: "Whether noise alone may have listed this known key, so that rankings leave it out.", type: boolean}
         keys: {description: How many counts a sum or group adds up., type: integer}
@@ -666,6 +685,9 @@ components:
         saturated: {description: "One period's estimate could be several times off. Null if a change is.", type: [boolean, "null"]}
         delayed: {description: Whether many delayed events moved into either period or out of it., type: [boolean, "null"]}
         delayed_as_of: {description: The last release whose events delayed takes in., type: [string, "null"], format: date-time}
+        counted_until: {description: "Of the watch list: the last minute whose events are in the row. Null before the watch.", type: [string, "null"], format: date-time}
+        watched_minutes: {description: "Of the watch list: how many minutes of the period, or of the day so far, lie in the watch. With 0, nothing was measured.", type: [integer, "null"]}
+        earlier_watched_minutes: {description: "The same for the earlier period. If the two differ, the watch alone can explain the movement.", type: [integer, "null"]}
     Marker:
       description: Ends a minute of the stream.
       type: object

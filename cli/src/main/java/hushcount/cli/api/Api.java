@@ -31,6 +31,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -42,6 +43,13 @@ import tools.jackson.databind.JsonNode;
 /** A cluster's HTTP interface, as one token sees it. Paths start with a slash and may have a query. */
 public final class Api {
     private static final String JSON = "application/json";
+
+    /** The question itself was refused, in words to which the status adds nothing. */
+    private static final Set<Integer> SELF_EXPLAINING = Set.of(400, 404, 413);
+
+    /** How a node names a key of the request's body, which the user of a command never sees. */
+    private static final Pattern KEY_POSITION = Pattern.compile("^keys\\[(\\d{1,9})]: ");
+
     private static final int COPY_BYTES = 1 << 16;
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration ANSWER_TIMEOUT = Duration.ofMinutes(2);
@@ -80,6 +88,11 @@ public final class Api {
         public Failure refusal() {
             boolean problem = headers.firstValue("Content-Type").orElse("").contains("json");
             String detail = problem ? json().path("detail").asString("refused") : "this is not a hushcount answer";
+            if (problem && SELF_EXPLAINING.contains(status)) {
+                return new Failure(KEY_POSITION
+                        .matcher(detail)
+                        .replaceFirst(key -> "Key " + (Integer.parseInt(key.group(1)) + 1) + " of the list: "));
+            }
             String hint = status == 401 || status == 403 ? "; check HUSHCOUNT_TOKEN" : "";
             String message = detail + " (HTTP " + status + hint + ")";
             return asksToRetry(status) ? Failure.outage(message, null) : new Failure(message);

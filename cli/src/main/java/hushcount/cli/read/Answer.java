@@ -2,23 +2,33 @@ package hushcount.cli.read;
 
 import hushcount.cli.api.Api;
 import hushcount.formats.output.Column;
+import hushcount.privacy.WatchList;
 import hushcount.server.read.release.Counted;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.NullNode;
 
 /**
  * What a table says of a row: one figure, its 95% interval, and a word for its quality. The dashboard follows the same rules, in
  * answers.js.
  *
  * @param figure the estimate of all events or, where there is none, the count after caps; of the change, if the row has one
+ * @param watch null unless the row is of the watch list
  */
 public record Answer(
-        JsonNode figure, @Nullable Long low, @Nullable Long high, Quality quality) {
+        JsonNode figure,
+        @Nullable Long low,
+        @Nullable Long high,
+        Quality quality,
+        @Nullable Watch watch) {
     private static final double GOOD_WITHIN = 0.1;
     private static final double FAIR_WITHIN = 0.3;
 
@@ -26,8 +36,10 @@ public record Answer(
         GOOD("the interval lies within 10% of the figure."),
         FAIR("the interval lies within 30% of the figure."),
         ROUGH("the interval reaches further than 30% from the figure."),
-        AT_LEAST("the count after caps. They may have refused most events, or it is not measured how many."),
-        NOISE("noise alone could give this figure."),
+        AT_LEAST(
+                "quote the interval's lower end. The figure leaves out any events that the caps refused, and those could not be estimated."),
+        NOISE("noise alone could give this figure, and can make it negative."),
+        UNWATCHED("the watch list did not count in this period, or not equally long in two that are compared."),
         DELAYED(
                 "many events arrived late and count in another period than their own, so a rise or fall may be the feed's."),
         UNKNOWN(
@@ -51,6 +63,24 @@ public record Answer(
         }
     }
 
+    /**
+     * @param countedUntil the last minute whose events are in the figure; null before the watch
+     * @param minutes how many of the figure's minutes lie in the watch
+     * @param measured false if the figure only reflects when the watch began or ended
+     */
+    public record Watch(@Nullable String countedUntil, long minutes, boolean measured) {
+        static @Nullable Watch of(JsonNode row) {
+            if (!row.hasNonNull("watched_minutes")) {
+                return null;
+            }
+            long minutes = row.get("watched_minutes").asLong();
+            return new Watch(
+                    row.hasNonNull("counted_until") ? row.get("counted_until").asString() : null,
+                    minutes,
+                    minutes > 0 && row.path("earlier_watched_minutes").asLong(minutes) == minutes);
+        }
+    }
+
     /** A count of listeners is given as it is. Its estimate is of events, which is another question. */
     public static Answer of(JsonNode row, boolean listeners) {
         if (row.has("movement")) {
@@ -59,7 +89,7 @@ public record Answer(
         String prefix = row.has("change") ? "change_" : "";
         JsonNode count = row.path(prefix.isEmpty() ? "count" : "change");
         if (!count.isNumber()) {
-            return new Answer(count, null, null, Quality.UNKNOWN);
+            return new Answer(count, null, null, Quality.UNKNOWN, Watch.of(row));
         }
         // An hourly or daily rollup has nulls here, since nothing measures what its caps refuse.
         boolean unmeasured = row.path("saturated").isNull();
@@ -83,7 +113,7 @@ public record Answer(
         } else {
             quality = reach <= GOOD_WITHIN ? Quality.GOOD : reach <= FAIR_WITHIN ? Quality.FAIR : Quality.ROUGH;
         }
-        return new Answer(figure, saturated ? Math.max(0, low) : low, saturated ? null : high, quality);
+        return new Answer(figure, saturated ? Math.max(0, low) : low, saturated ? null : high, quality, Watch.of(row));
     }
 
     private static Answer ofMover(JsonNode row) {
@@ -101,7 +131,31 @@ public record Answer(
                 movement,
                 low.isNumber() ? low.asLong() : null,
                 low.isNumber() ? row.required("movement_high").asLong() : null,
-                quality);
+                quality,
+                Watch.of(row));
+    }
+
+    /** As people are shown it. Outside its watch a key's published change is exactly 0, which they would take for no listeners. */
+    public Answer shown() {
+        return watch == null || watch.measured
+                ? this
+                : new Answer(NullNode.getInstance(), null, null, Quality.UNWATCHED, watch);
+    }
+
+    /** Up to when these answers counted, if any is of the watch list. */
+    public static Optional<String> noteOnWatch(Stream<Answer> answers) {
+        List<Watch> watches =
+                answers.map(Answer::watch).filter(Objects::nonNull).toList();
+        String end = watches.stream()
+                .map(Watch::countedUntil)
+                .filter(Objects::nonNull)
+                .max(Comparator.naturalOrder())
+                .map(minute -> "Counted until " + minute + ". ")
+                .orElse("");
+        return watches.isEmpty()
+                ? Optional.empty()
+                : Optional.of(end + "The watch list counts a track only for " + WatchList.MINUTES
+                        + " minutes from its release.");
     }
 
     private static boolean isSet(JsonNode row, String flag) {
@@ -125,17 +179,27 @@ public record Answer(
     }
 
     /** Of a file whose rows end with an answer. */
-    public static List<Column> columnsAfter(List<Column> leading) {
+    public static List<Column> columnsAfter(List<Column> leading, boolean watched) {
         List<Column> columns = new ArrayList<>(leading);
         Stream.of("figure", "low", "high").forEach(name -> columns.add(new Column(name, Column.Type.INTEGER)));
         columns.add(new Column("quality", Column.Type.TEXT));
+        if (watched) {
+            columns.add(new Column("counted_until", Column.Type.TEXT));
+            columns.add(new Column("watched_minutes", Column.Type.INTEGER));
+        }
         return columns;
     }
 
-    public @Nullable Object[] cellsAfter(@Nullable Object... leading) {
-        return Stream.concat(
-                        Arrays.stream(leading),
-                        Stream.of(figure.isNumber() ? figure.asLong() : null, low, high, quality.word()))
-                .toArray();
+    public @Nullable Object[] cellsAfter(boolean watched, @Nullable Object... leading) {
+        List<@Nullable Object> cells = new ArrayList<>(Arrays.asList(leading));
+        cells.add(figure.isNumber() ? figure.asLong() : null);
+        cells.add(low);
+        cells.add(high);
+        cells.add(quality.word());
+        if (watched) {
+            cells.add(watch == null ? null : watch.countedUntil);
+            cells.add(watch == null ? null : watch.minutes);
+        }
+        return cells.toArray();
     }
 }

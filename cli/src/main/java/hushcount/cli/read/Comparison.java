@@ -19,9 +19,11 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -45,41 +47,74 @@ final class Comparison {
     @Option(
             names = "--first",
             paramLabel = "TIME",
-            description = "In place of --from and --to: so long from each one's own release, such as 48h or 7d.")
+            description =
+                    "In place of --from and --to: so long from each one's own release, such as 48h or 7d. Without --per, one total for each.")
     @Nullable
     Duration first;
 
-    /** @param minutesOut from the release to the period's end */
-    private record Line(Instant minute, @Nullable Long minutesOut, String name, Answer answer) {}
+    private final Set<String> notes = new LinkedHashSet<>();
+
+    /** @param release null if it is compared by the clock */
+    private record Subject(
+            String name, Map<String, String> key, @Nullable Instant release) {
+        Instant firstMinute() {
+            return Objects.requireNonNull(release).truncatedTo(ChronoUnit.MINUTES);
+        }
+    }
+
+    /**
+     * @param minutesOut from the release to the period's end
+     * @param period as a table names it
+     */
+    private record Line(Instant minute, @Nullable Long minutesOut, String period, String name, Answer answer) {}
 
     /** @param options those of a series */
     void print(Api api, Map<String, String> key, Map<String, String> options, Display.Format format)
             throws IOException {
-        if (!options.containsKey("per")) {
-            throw Failure.misuse("--with and --first need --per, such as --per 1h");
+        boolean inPeriods = options.containsKey("per");
+        if (!inPeriods && first == null) {
+            throw Failure.misuse("--with needs --per or --first, such as --per 1h or --first 24h");
         }
-        if (first != null && Stream.of("day", "from", "to").anyMatch(options::containsKey)) {
-            throw Failure.misuse("--first starts at each release, and takes no --day, --from or --to");
+        if (first != null && first.toMinutes() < 1) {
+            throw Failure.misuse("--first must be at least 1m");
+        }
+        if (first != null
+                && Stream.of("day", "from", "to", "minute", "since", "step").anyMatch(options::containsKey)) {
+            throw Failure.misuse(
+                    "--first starts at each release, and takes no --day, --from, --to, --minute, --since or --step");
         }
         String field = comparedField(api, key);
-        List<Line> lines = new ArrayList<>();
+        ZoneId zone = ZoneId.of(options.getOrDefault("zone", "UTC"));
+        List<Subject> subjects = new ArrayList<>();
         for (String name : Stream.concat(Stream.of(key.get(field)), others.stream())
                 .distinct()
                 .toList()) {
             Map<String, String> own = new HashMap<>(key);
             own.put(field, name);
-            lines.addAll(linesOf(api, name, own, options));
+            subjects.add(new Subject(name, own, first == null ? null : releaseOf(api, name, own, zone)));
+        }
+        List<Line> lines = new ArrayList<>();
+        if (inPeriods) {
+            subjects.forEach(subject -> lines.addAll(periodsOf(api, subject, options)));
+        } else {
+            lines.addAll(totalsOf(api, subjects, Objects.requireNonNull(first).truncatedTo(ChronoUnit.MINUTES)));
         }
         lines.sort(Comparator.comparingLong(
                 line -> line.minutesOut == null ? line.minute.getEpochSecond() : line.minutesOut));
         if (format == Display.Format.TABLE) {
             printTable(lines);
-            return;
+        } else {
+            write(lines, format);
         }
-        RowWriter rows =
-                RowFormat.valueOf(format.name()).open(StandardOutput.STREAM, Answer.columnsAfter(LEADING), Map.of());
+        notes.forEach(System.err::println);
+    }
+
+    private static void write(List<Line> lines, Display.Format format) throws IOException {
+        boolean watched = lines.stream().anyMatch(line -> line.answer.watch() != null);
+        RowWriter rows = RowFormat.valueOf(format.name())
+                .open(StandardOutput.STREAM, Answer.columnsAfter(LEADING, watched), Map.of());
         for (Line line : lines) {
-            rows.write(line.answer.cellsAfter(line.minute.toString(), line.minutesOut, line.name));
+            rows.write(line.answer.cellsAfter(watched, line.minute.toString(), line.minutesOut, line.name));
         }
         rows.finish();
     }
@@ -94,11 +129,38 @@ final class Comparison {
                 .orElse(key.keySet().iterator().next());
     }
 
-    private List<Line> linesOf(Api api, String name, Map<String, String> key, Map<String, String> options) {
+    /** One total for each, all over the same time: a whole day of one album must not stand beside seven hours of another. */
+    private List<Line> totalsOf(Api api, List<Subject> subjects, Duration wanted) {
+        Instant now = ReleaseWalk.latest(api).plusSeconds(60);
+        Subject newest = subjects.stream()
+                .max(Comparator.comparing(Subject::firstMinute))
+                .orElseThrow();
+        Duration out = Duration.between(newest.firstMinute(), now);
+        if (!out.isPositive()) {
+            throw new Failure("no minute since the release of " + newest.name + " is published yet");
+        }
+        Duration length = out.compareTo(wanted) < 0 ? out : wanted;
+        if (!length.equals(wanted)) {
+            notes.add(Table.printable("%s has been out for only %s, so every total is cut to that time."
+                    .formatted(newest.name, Durations.format(out))));
+        }
+        return subjects.stream()
+                .flatMap(subject -> {
+                    Instant since = subject.firstMinute().minusSeconds(60);
+                    Api.Response response = sumBetween(api, subject.key, since, since.plus(length));
+                    JsonNode total = rowsOf(response)
+                            .getFirst()
+                            .asObject()
+                            .put("minute", since.plus(length).toString());
+                    return linesOf(api, subject, response, List.of(total)).stream();
+                })
+                .toList();
+    }
+
+    private List<Line> periodsOf(Api api, Subject subject, Map<String, String> options) {
         Map<String, Object> body = new HashMap<>(options);
-        body.putAll(Map.of("keys", List.of(key), "group_by", List.of()));
-        Instant release =
-                first == null ? null : releaseOf(api, name, key, ZoneId.of(options.getOrDefault("zone", "UTC")));
+        body.putAll(Map.of("keys", List.of(subject.key), "group_by", List.of()));
+        Instant release = subject.release;
         if (release != null) {
             body.putAll(Map.of(
                     "from",
@@ -107,18 +169,49 @@ final class Comparison {
                     release.plus(Objects.requireNonNull(first)).minusSeconds(60)));
         }
         Api.Response response = api.query("/v1/series", body);
-        return response.require()
-                .required("rows")
-                .valueStream()
-                .map(row -> release == null ? row : withoutTimeBefore(release, row, api, key))
+        return linesOf(
+                api,
+                subject,
+                response,
+                rowsOf(response).stream()
+                        .map(row -> release == null ? row : withoutTimeBefore(release, row, api, subject.key))
+                        .toList());
+    }
+
+    private List<Line> linesOf(Api api, Subject subject, Api.Response response, List<JsonNode> rows) {
+        EarlierRelease.noteOn(response).ifPresent(notes::add);
+        notes.addAll(Misspellings.hints(api, subject.key, response, rows));
+        Instant release = subject.release;
+        return rows.stream()
                 .map(row -> {
                     Instant minute = Instant.parse(row.required("minute").asString());
-                    Long minutesOut = release == null
-                            ? null
-                            : Duration.between(release, minute).toMinutes() + 1;
-                    return new Line(minute, minutesOut, name, Answer.of(row, Answer.areOfListeners(response)));
+                    Answer answer = Answer.of(row, Answer.areOfListeners(response));
+                    if (release == null) {
+                        return new Line(minute, null, minute.toString(), subject.name, answer);
+                    }
+                    long minutesOut = Duration.between(release, minute).toMinutes() + 1;
+                    long before = Duration.between(
+                                            subject.firstMinute(),
+                                            Instant.parse(
+                                                    row.required("change_since").asString()))
+                                    .toMinutes()
+                            + 1;
+                    String end = Durations.format(
+                            Duration.between(subject.firstMinute(), minute).plusMinutes(1));
+                    String period =
+                            before > 0 ? Durations.format(Duration.ofMinutes(before)) + " to " + end : "first " + end;
+                    return new Line(minute, minutesOut, period, subject.name, answer);
                 })
                 .toList();
+    }
+
+    private static Api.Response sumBetween(Api api, Map<String, String> key, Instant since, Instant minute) {
+        return api.query(
+                "/v1/counts", Map.of("keys", List.of(key), "group_by", List.of(), "since", since, "minute", minute));
+    }
+
+    private static List<JsonNode> rowsOf(Api.Response response) {
+        return response.require().required("rows").valueStream().toList();
     }
 
     /** A series starts with a whole period, which would have an earlier single's plays from before the release. */
@@ -127,20 +220,9 @@ final class Comparison {
         if (!Instant.parse(row.required("change_since").asString()).isBefore(since)) {
             return row;
         }
-        return api.query(
-                        "/v1/counts",
-                        Map.of(
-                                "keys",
-                                List.of(key),
-                                "group_by",
-                                List.of(),
-                                "since",
-                                since,
-                                "minute",
-                                row.required("minute")))
-                .require()
-                .required("rows")
-                .required(0)
+        return rowsOf(sumBetween(
+                        api, key, since, Instant.parse(row.required("minute").asString())))
+                .getFirst()
                 .asObject()
                 .set("minute", row.required("minute"));
     }
@@ -194,16 +276,18 @@ final class Comparison {
         Table table = new Table(
                 List.of(first == null ? "minute" : "since release", "name", "change", "95% interval", "quality"));
         for (Line line : lines) {
+            Answer answer = line.answer.shown();
             table.add(
-                    line.minutesOut == null ? line.minute : Durations.format(Duration.ofMinutes(line.minutesOut)),
+                    line.period,
                     line.name,
-                    line.answer.spelt(),
-                    line.answer.interval(),
-                    line.answer.quality().word());
+                    answer.spelt(),
+                    answer.interval(),
+                    answer.quality().word());
         }
         System.out.println(table);
+        Answer.noteOnWatch(lines.stream().map(Line::answer)).ifPresent(System.err::println);
         lines.stream()
-                .map(line -> line.answer.quality())
+                .map(line -> line.answer.shown().quality())
                 .distinct()
                 .sorted()
                 .forEach(quality -> System.err.println(quality.explained()));

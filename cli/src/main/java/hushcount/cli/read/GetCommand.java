@@ -126,7 +126,7 @@ public final class GetCommand implements Callable<Integer> {
     @Nullable
     KeyFile file;
 
-    @ArgGroup(exclusive = false, heading = "%nTo compare periods of --per:%n")
+    @ArgGroup(exclusive = false, heading = "%nTo compare several side by side:%n")
     @Nullable
     Comparison comparison;
 
@@ -162,7 +162,7 @@ public final class GetCommand implements Callable<Integer> {
         }
         String path = series ? "/v1/series" : against != null ? "/v1/movers" : "/v1/counts";
         if (file != null || against != null || sumOnly || !groupBy.isEmpty()) {
-            display.print(api, path, body(api, series));
+            display.print(api, path, body(api, series), Question.about(key).parameters());
             return 0;
         }
         Question question = Question.about(key);

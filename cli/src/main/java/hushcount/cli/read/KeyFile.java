@@ -162,9 +162,11 @@ final class KeyFile {
         if (!problem.endsWith("is missing") && !problem.contains("has no column")) {
             return "";
         }
-        return day.path("rollups")
+        String rollups = day.path("rollups")
                 .valueStream()
-                .map(rollup -> " Or read a rollup: --key " + String.join(",", fields(rollup)) + ".")
-                .collect(Collectors.joining("", ". Give a field as FIELD=VALUE, or name its column with --field.", ""));
+                .map(rollup -> "--key " + String.join(",", fields(rollup)))
+                .collect(Collectors.joining(" or "));
+        return ". Give a field as FIELD=VALUE, or name its column with --field."
+                + (rollups.isEmpty() ? "" : " Or read a rollup: " + rollups + ".");
     }
 }

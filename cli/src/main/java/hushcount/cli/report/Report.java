@@ -16,20 +16,22 @@ import org.jspecify.annotations.Nullable;
 /**
  * All that a report says.
  *
- * @param unit what its figures count
+ * @param heading what its total counts, in a few words
+ * @param unit the same for all its figures, in full
  * @param movement from the period before; null if that cannot be compared
  * @param missingMinutes those up to its last release that have none
- * @param omissions a sentence for each part that the cluster could not give
+ * @param notes a sentence for each part that the cluster could not give, and for each name that may be misspelt
  */
 record Report(
         Map<String, String> subject,
         Days days,
+        String heading,
         String unit,
         Answer total,
         @Nullable Answer movement,
         long missingMinutes,
         List<Section> sections,
-        List<String> omissions) {
+        List<String> notes) {
     static final String DAY = "day";
 
     /** @param by the field or column whose values its lines are */
@@ -44,15 +46,16 @@ record Report(
         List<Column> names = Stream.of("by", "name", "id")
                 .map(name -> new Column(name, Column.Type.TEXT))
                 .toList();
-        RowWriter rows = RowFormat.CSV.open(out, Answer.columnsAfter(names), Map.of());
+        boolean watched = total.watch() != null;
+        RowWriter rows = RowFormat.CSV.open(out, Answer.columnsAfter(names, watched), Map.of());
         String title = String.join(", ", subject.values());
-        rows.write(total.cellsAfter("total", title, ""));
+        rows.write(total.cellsAfter(watched, "total", title, ""));
         if (movement != null) {
-            rows.write(movement.cellsAfter("movement", title, ""));
+            rows.write(movement.cellsAfter(watched, "movement", title, ""));
         }
         for (Section section : sections) {
             for (Line line : section.lines) {
-                rows.write(line.answer.cellsAfter(section.by, line.name, line.id));
+                rows.write(line.answer.cellsAfter(watched, section.by, line.name, line.id));
             }
         }
         rows.finish();

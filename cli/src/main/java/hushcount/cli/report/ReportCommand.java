@@ -84,7 +84,7 @@ public final class ReportCommand implements Callable<Integer> {
                 out.resolve(stem + ".html"),
                 file -> file.write(new ReportPage(report).html().getBytes(UTF_8)));
         write(out.resolve(stem + ".csv"), report::writeCsv);
-        report.omissions().forEach(System.err::println);
+        report.notes().forEach(System.err::println);
         return 0;
     }
 

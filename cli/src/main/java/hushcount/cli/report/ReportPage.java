@@ -24,11 +24,12 @@ record ReportPage(Report report) {
     String html() throws IOException {
         String title = Html.escape(String.join(", ", report.subject().values()));
         Days days = report.days();
-        Answer movement = report.movement();
+        Answer movement = report.movement() == null ? null : report.movement().shown();
         String body = "<h1><bdi>%s</bdi></h1>\n<p class=\"faint\">%s to %s, %s</p>\n"
                         .formatted(title, DATE.format(days.first()), DATE.format(days.last()), days.zone())
                 + warnings()
-                + "<div class=\"tiles\">" + tile("Total", "", report.total())
+                + "<div class=\"tiles\">"
+                + tile(Html.escape(report.heading()), "", report.total().shown())
                 + (movement != null
                         ? tile("Against the period before", movement.figure().asLong(0) > 0 ? "+" : "", movement)
                         : "")
@@ -48,6 +49,9 @@ record ReportPage(Report report) {
                         ? ""
                         : "<p class=\"warning\">The period is not over. These figures reach to "
                                 + report.days().end() + ".</p>\n")
+                + Answer.noteOnWatch(Stream.of(report.total()))
+                        .map(note -> "<p class=\"warning\">" + Html.escape(note) + "</p>\n")
+                        .orElse("")
                 + (report.missingMinutes() == 0
                         ? ""
                         : String.format(
@@ -83,7 +87,7 @@ record ReportPage(Report report) {
                 String name = ofDays
                         ? DATE.format(LocalDate.parse(line.name()))
                         : line.name().isEmpty() ? "No " + section.by() : line.name();
-                Answer answer = line.answer();
+                Answer answer = line.answer().shown();
                 html.append(
                         "<tr><th scope=\"row\"><bdi>%s</bdi></th><td>%s</td><td class=\"bar\">%s</td><td class=\"faint\">%s</td><td>%s</td></tr>\n"
                                 .formatted(
@@ -125,7 +129,7 @@ record ReportPage(Report report) {
                         report.sections().stream()
                                 .flatMap(section -> section.lines().stream())
                                 .map(Line::answer))
-                .map(Answer::quality)
+                .map(answer -> answer.shown().quality())
                 .distinct()
                 .sorted()
                 .map(quality -> "<li>" + quality.explained() + "</li>\n")

@@ -2,6 +2,7 @@ package hushcount.cli.report;
 
 import hushcount.cli.api.Api;
 import hushcount.cli.read.Answer;
+import hushcount.cli.read.Misspellings;
 import hushcount.cli.read.TerminalRows;
 import hushcount.cli.report.Report.Line;
 import hushcount.cli.report.Report.Section;
@@ -30,7 +31,7 @@ final class ReportReader {
     private final Api api;
     private final Map<String, String> subject;
     private final Days days;
-    private final List<String> omissions = new ArrayList<>();
+    private final List<String> notes = new ArrayList<>();
 
     ReportReader(Api api, Map<String, String> subject, Days days) {
         this.api = api;
@@ -53,15 +54,22 @@ final class ReportReader {
         sections.removeIf(section -> section.lines().isEmpty());
         String unit = new TerminalRows(List.of(total), listeners)
                 .unit(Stream.ofNullable(subject.get("type")).toList());
+        notes.addAll(Misspellings.hints(api, subject, response, List.of(total)));
+        String heading = listeners
+                ? "Daily listeners, added up"
+                : subject.containsKey("type")
+                        ? "Total " + subject.get("type") + " events"
+                        : "Total events of every type";
         return new Report(
                 subject,
                 days,
+                heading,
                 unit,
                 Answer.of(total, listeners),
                 movement.isEmpty() ? null : movement.getFirst().answer(),
                 total.required("missing_minutes").asLong(),
                 sections,
-                omissions);
+                notes);
     }
 
     /** The catalogue's groups below the subject, and then every key field that the subject leaves open. */
@@ -79,12 +87,26 @@ final class ReportReader {
         }
         JsonNode privacy = api.read("/v1/privacy?day=" + LocalDate.ofInstant(days.end(), ZoneOffset.UTC))
                 .require();
-        privacy.findValues("key").stream()
-                .flatMap(JsonNode::valueStream)
-                .map(JsonNode::asString)
+        List<List<String>> keys = privacy.findValues("key").stream()
+                .map(key -> key.valueStream().map(JsonNode::asString).toList())
+                .toList();
+        List<String> narrowing = subject.keySet().stream()
+                .filter(field -> !columns.contains(field))
+                .toList();
+        keys.stream()
+                .flatMap(List::stream)
+                .distinct()
                 .filter(field ->
                         !columns.contains(field) && !subject.containsKey(field) && !field.equals(WatchList.FIELD))
-                .forEach(names::add);
+                .forEach(field -> {
+                    if (keys.stream().anyMatch(key -> key.contains(field) && key.containsAll(narrowing))) {
+                        names.add(field);
+                    } else {
+                        notes.add(
+                                "The report has no rows by %s, since the cluster does not count by %s and %s together."
+                                        .formatted(field, String.join(", ", narrowing), field));
+                    }
+                });
         return names;
     }
 
@@ -123,7 +145,7 @@ final class ReportReader {
 
     private List<Line> lines(String part, Api.Response response, BiFunction<JsonNode, Answer, Line> line) {
         if (UNANSWERABLE.contains(response.status())) {
-            omissions.add("Left out " + part + ": " + response.refusal().getMessage());
+            notes.add("Left out " + part + ": " + response.refusal().getMessage());
             return List.of();
         }
         boolean listeners = Answer.areOfListeners(response);

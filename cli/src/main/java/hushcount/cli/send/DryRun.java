@@ -6,6 +6,7 @@ import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Instant;
+import java.util.LongSummaryStatistics;
 import java.util.concurrent.CompletableFuture;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -16,6 +17,7 @@ final class DryRun implements Destination {
     private long valid;
     private long invalid;
     private long skipped;
+    private final LongSummaryStatistics timesMillis = new LongSummaryStatistics();
 
     DryRun(Refusals refusals) {
         this.refusals = refusals;
@@ -29,6 +31,7 @@ final class DryRun implements Destination {
             return;
         }
         valid++;
+        timesMillis.accept(row.timeMillis());
         ObjectNode line = Json.MAPPER
                 .createObjectNode()
                 .put("event_id", row.value(Row.EVENT_ID))
@@ -55,6 +58,16 @@ final class DryRun implements Destination {
 
     long invalid() {
         return invalid;
+    }
+
+    /** A valid event may still be refused for its time. */
+    void warnOfTimes(TimeAdvice advice) {
+        if (advice.isLate(timesMillis.getMin())) {
+            System.err.println("Some would be late. " + advice.onLate());
+        }
+        if (advice.isEarly(timesMillis.getMax())) {
+            System.err.println("Some would be early. " + advice.onEarly());
+        }
     }
 
     String summary() {

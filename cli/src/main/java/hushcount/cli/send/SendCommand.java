@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.function.Function;
 import org.apache.kafka.common.KafkaException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -176,9 +177,10 @@ public final class SendCommand implements Callable<Integer> {
         return invalid > 0 ? SOME_INVALID : 0;
     }
 
-    private static long rehearse(Source source, DryRun rehearsal) throws IOException {
+    private long rehearse(Source source, DryRun rehearsal) throws IOException {
         read(source, rehearsal);
         System.err.println(rehearsal.summary());
+        TimeAdvice.ask(connection.api(Role.INGEST)).ifPresent(rehearsal::warnOfTimes);
         return rehearsal.invalid();
     }
 
@@ -193,6 +195,8 @@ public final class SendCommand implements Callable<Integer> {
         } finally {
             printTotals();
         }
+        advise(Verdict.LATE, TimeAdvice::onLate);
+        advise(Verdict.EARLY, TimeAdvice::onEarly);
         if (totals.unanswered() > 0) {
             throw new Failure(Totals.grouped(totals.unanswered()) + " events got no verdict. Send the input again.");
         }
@@ -200,6 +204,16 @@ public final class SendCommand implements Callable<Integer> {
             throw new Failure("Kafka deleted " + Totals.grouped(totals.deleted()) + " records before they were read.");
         }
         return totals.of(Verdict.INVALID);
+    }
+
+    private void advise(Verdict verdict, Function<TimeAdvice, String> words) throws IOException {
+        long events = totals.of(verdict);
+        if (events > 0) {
+            String subject = events == 1 ? "1 event was " : Totals.grouped(events) + " events were ";
+            TimeAdvice.ask(connection.api(Role.INGEST))
+                    .map(words)
+                    .ifPresent(advice -> System.err.println(subject + verdict.status() + ". " + advice));
+        }
     }
 
     /** What came before an unreadable part is still seen through. */

@@ -1,5 +1,6 @@
 package hushcount.cli.e2e;
 
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.cli.local.LocalCluster;
@@ -174,6 +175,69 @@ class AnalystsIT {
                 .containsExactly("play 700", "skip 90");
         assertThat(run("get label=Harbour --group-by region").ok()).containsPattern("US +[0-9]+ +[0-9]+ (to|or) ");
         run("get label=Harbour --group-by region,type").failsWith("match no key");
+    }
+
+    @Test
+    void aTableOfGroupsHasTheLargestFirst() {
+        assertThat(run("get label=Harbour --group-by region").ok()).containsSubsequence("US", "DE");
+    }
+
+    @Test
+    void aWrongNameGetsAHintFromListedKeysOrTheCatalogue() {
+        assertThat(run("get label=Harbour type=plays").err()).contains("Did you mean type=play?");
+        assertThat(run("get label=Harbour region=us --group-by album --per 1h").err())
+                .contains("Did you mean region=US?");
+        assertThat(run("top region=IS").err()).contains("Listed keys have US, DE.");
+        assertThat(run("report label=Harbour type=plays --from 2026-03-06").err())
+                .contains("Did you mean type=play?");
+        assertThat(run("get", "track=Déjà Vu").err()).contains("is a title, and track= takes an id: t1.");
+        assertThat(run("get track=t2 type=skip").err()).doesNotContain("No listed key");
+        assertThat(run("get track=Secret").err()).as("under the embargo").doesNotContain("t3", "is a title");
+    }
+
+    @Test
+    void theSkipRateOfATitleNamesItsId() {
+        Map<String, String> environment = Map.of(
+                "HUSHCOUNT_URL", cluster.urls().getFirst().toString(), "HUSHCOUNT_TOKEN", cluster.token(Role.OPERATOR));
+
+        new Cli(Cli.ROOT.resolve("examples/skip_rate.py"), work, environment)
+                .run("Secret")
+                .failsWith("is a title. Give its id: t3");
+    }
+
+    @Test
+    void aRefusalSaysWhatToDoInTheAnalystsOwnTerms() throws IOException {
+        assertThat(run("get label=Harbour type=play --group-by region").err())
+                .contains("Leave out type or region.")
+                .doesNotContain("keys[", "HTTP");
+        run("get region=US").failsWith("Add track.");
+        run("top --key track type=play").failsWith("Ask for the key track,type");
+        assertThat(run("top --key album").err()).contains("--group-by album").doesNotContain("operator");
+        assertThat(run("get --catalogue", Files.writeString(work.resolve("ids.csv"), "track\nt1\n"))
+                        .err())
+                .containsOnlyOnce("Or read a rollup");
+        assertThat(run("report label=Harbour type=play --from 2026-03-06").err())
+                .contains("does not count by type and region together")
+                .doesNotContain("match no key");
+    }
+
+    @Test
+    void aSenderOfLateOrEarlyEventsIsToldTheClockAndTheLimit() throws IOException {
+        Instant now = TIMES.getLast();
+        Path file = Files.writeString(
+                work.resolve("untimely.csv"),
+                "event_id,user,time,track,region,type\n" + plays(2, now.minusSeconds(7200), "t1,US,play")
+                        + plays(1, now.plusSeconds(7200), "t1,US,play"));
+        Cli.Run send = run("send", file);
+
+        send.ok();
+        assertThat(send.err())
+                .contains(
+                        "2 events were late. The cluster's clock shows " + now,
+                        "at most 1h behind it",
+                        "1 event was early",
+                        "hushcount admin clock");
+        assertThat(run("send --dry-run", file).err()).contains("Some would be late", "Some would be early");
     }
 
     private static String plays(int listeners, Instant time, String key) {

@@ -241,6 +241,70 @@ class CatalogueRollupsIT {
     }
 
     @Test
+    void everyReadOfTheWatchListSaysUpToWhenItCounted() {
+        for (String read : List.of(
+                "counts?track=third&",
+                "counts?album_id=x1&",
+                "top?",
+                "risers?since=2h&",
+                "releases/latest/counts?",
+                "series?album_id=x1&step=1h&")) {
+            assertThat(analyst.read("/v1/" + read + "first_plays_since=release&format=csv")
+                            .text())
+                    .as(read)
+                    .contains("counted_until", "2026-03-07T07:07:00Z");
+        }
+        assertThat(analyst.read("/v1/series?track=third&first_plays_since=release&per=1h&from=2026-03-07T04:00:00Z")
+                        .require()
+                        .required("rows"))
+                .map(row -> row.required("watched_minutes") + " " + row.required("counted_until"))
+                .containsExactly(
+                        "0 null",
+                        "60 \"2026-03-07T05:59:00Z\"",
+                        "60 \"2026-03-07T06:59:00Z\"",
+                        "8 \"2026-03-07T07:07:00Z\"",
+                        "0 \"2026-03-07T07:07:00Z\"");
+        assertThat(cli.run("get", "album_id=x1", "first_plays_since=release", "--group-by", "title")
+                        .err())
+                .contains("Counted until 2026-03-07T07:07:00Z");
+    }
+
+    @Test
+    void aPeriodAfterTheWatchIsNeitherZeroNorAFall() {
+        assertThat(cli.run("get", "track=third", "first_plays_since=release", "--since", "1h")
+                        .ok())
+                .contains("unwatched")
+                .doesNotContain("0 to 0");
+        assertThat(cli.run("get", "track=third", "first_plays_since=release", "--since", "2h", "--against", "2h")
+                        .ok())
+                .contains("unwatched")
+                .doesNotContain("fell");
+    }
+
+    @Test
+    void aReportOfTheWatchListSaysUpToWhenItCounted() throws IOException {
+        List<Path> files = cli.run("report", "album_id=x1", "first_plays_since=release", "--from", "2026-03-07")
+                .ok()
+                .lines()
+                .map(cli.workDir()::resolve)
+                .toList();
+
+        assertThat(Files.readString(files.getFirst()))
+                .contains("Counted until 2026-03-07T07:07:00Z", "Daily listeners, added up");
+        assertThat(Files.readAllLines(files.getLast()).get(1)).endsWith(",2026-03-07T07:07:00Z,128");
+    }
+
+    @Test
+    void anAnswerFromAnEarlierReleaseNamesItsRollupAndItsEnd() {
+        assertThat(cli.run("get", "label=Harbour").err())
+                .contains("ends with the UTC day 2026-03-06", "daily rollup", "2026-03-07T08:29:00Z");
+        assertThat(cli.run("get", "album_id=x1", "type=save", "--per", "1h", "--format", "csv")
+                        .err())
+                .contains("ends with 2026-03-07T07:59:00Z", "hourly rollup");
+        assertThat(cli.run("get", "label=Harbour", "--since", "3h").err()).doesNotContain("ends with");
+    }
+
+    @Test
     void aTrackThatWasNotWatchedIsRefusedAndNotReadAsUnplayed() {
         for (String track : List.of("single", "unknown", "later")) {
             assertThat(analyst.read("/v1/counts?first_plays_since=release&track=" + track)

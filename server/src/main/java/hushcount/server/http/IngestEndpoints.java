@@ -6,6 +6,7 @@ import hushcount.formats.input.EventLayout;
 import hushcount.formats.input.EventReader;
 import hushcount.formats.input.ParsedEvent;
 import hushcount.server.admin.Refusal;
+import hushcount.server.ingest.AcceptedTimes;
 import hushcount.server.ingest.Bookmarks;
 import hushcount.server.ingest.IngestService;
 import hushcount.server.ingest.PlannedFields;
@@ -46,6 +47,10 @@ final class IngestEndpoints {
                         "/v1/ingest/cluster",
                         RequestClass.INGEST,
                         exchange -> exchange.reply().json(Map.of("cluster", ingest.clusterId()))),
+                Route.get(
+                        AcceptedTimes.HTTP_PATH,
+                        RequestClass.INGEST,
+                        exchange -> exchange.reply().json(ingest.acceptedTimes())),
                 Route.get(Bookmarks.HTTP_PATH, RequestClass.INGEST, this::readBookmarks),
                 Route.post(Bookmarks.HTTP_PATH, RequestClass.INGEST, this::saveBookmarks),
                 Route.get(

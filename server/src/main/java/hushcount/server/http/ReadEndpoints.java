@@ -4,6 +4,7 @@ import hushcount.env.Environment;
 import hushcount.formats.Json;
 import hushcount.formats.Minutes;
 import hushcount.formats.output.RowFormat;
+import hushcount.privacy.Publishing;
 import hushcount.server.admin.Refusal;
 import hushcount.server.catalogue.Catalogue;
 import hushcount.server.identity.Ceiling;
@@ -31,6 +32,7 @@ import java.io.IOException;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -117,7 +119,7 @@ final class ReadEndpoints {
         Function<Release, Table> lookUp = release -> lookUps(exchange, release.minute())
                 .one(named(exchange, release), times.since(since, release), query.fields());
         Function<Release, Table> atNewest =
-                latest -> lookUp.apply(newestOf(query.fields().keySet(), latest, since));
+                latest -> lookUp.apply(newestOf(exchange, query.fields().keySet(), latest, lengthOf(since)));
         // A sum may be too large to read on a guess at the latest release.
         Table row = minute != null
                 ? lookUp.apply(releases.at(minute))
@@ -215,7 +217,9 @@ final class ReadEndpoints {
                 : per.unit() == Cadence.Unit.MINUTES ? per.amount() : Minutes.PER_DAY;
         int last = to != null
                 ? to
-                : Math.max(releases.latest().newestOf(fields, length).minute(), Objects.requireNonNullElse(from, 0));
+                : Math.max(
+                        newestOf(exchange, fields, releases.latest(), length).minute(),
+                        Objects.requireNonNullElse(from, 0));
         int first = from != null ? from : times.days().startOfDayAt(last);
         View view = releases.viewFor(last);
         ReadRoom room = new ReadRoom(exchange);
@@ -321,11 +325,25 @@ final class ReadEndpoints {
 
     /** @param minute null for the latest release of the key with these fields */
     private Release release(Exchange exchange, @Nullable Integer minute, Set<String> fields, @Nullable String since) {
-        return named(exchange, minute == null ? newestOf(fields, releases.latest(), since) : releases.at(minute));
+        return named(
+                exchange,
+                minute == null ? newestOf(exchange, fields, releases.latest(), lengthOf(since)) : releases.at(minute));
     }
 
-    private static Release newestOf(Set<String> fields, Release latest, @Nullable String since) {
-        return latest.newestOf(fields, since == null ? 0 : Objects.requireNonNullElse(Query.length(since), 0));
+    /** An answer that an hourly or daily rollup takes back to an earlier release says so, or it would pass for the latest. */
+    private static Release newestOf(Exchange exchange, Set<String> fields, Release latest, int length) {
+        Release newest = latest.newestOf(fields, length);
+        if (newest.minute() < latest.minute()) {
+            Publishing publishing =
+                    latest.keys().namedBy(fields).orElseThrow().rule().publishing();
+            exchange.reply().header("Hushcount-Rollup", publishing.name().toLowerCase(Locale.ROOT));
+            exchange.reply().header("Hushcount-Latest", Minutes.format(latest.minute()));
+        }
+        return newest;
+    }
+
+    private static int lengthOf(@Nullable String since) {
+        return since == null ? 0 : Objects.requireNonNullElse(Query.length(since), 0);
     }
 
     private static Release named(Exchange exchange, Release release) {

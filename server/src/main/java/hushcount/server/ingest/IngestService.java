@@ -19,6 +19,7 @@ import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
 import hushcount.server.view.ClusterView;
 import hushcount.server.view.Progress;
+import hushcount.server.view.RealTime;
 import hushcount.server.view.View;
 import hushcount.wire.ByteReader;
 import hushcount.wire.Envelope;
@@ -30,6 +31,7 @@ import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -144,6 +146,21 @@ public final class IngestService implements AutoCloseable {
 
     public PlannedFields plannedFields() {
         return PlannedFields.of(view().schedule(), today());
+    }
+
+    public AcceptedTimes acceptedTimes() {
+        View view = view();
+        RealTime now = views.clusterTime(view, env);
+        return view.schedule()
+                .day(today())
+                .filter(_ -> now.isKnown())
+                .map(day -> new AcceptedTimes(
+                        Instant.ofEpochSecond(now.latestMillis() / 1000).toString(),
+                        view.progress().testClockMillis() != 0,
+                        day.lateness().toSeconds(),
+                        day.earliness().toSeconds()))
+                .orElseThrow(
+                        () -> new Refusal(503, "This node does not know the time or today's plan yet. Try again."));
     }
 
     public RouteTable route() {

@@ -221,7 +221,7 @@ public final class Listings {
             for (List<String> group : groupsOf.apply(reading)) {
                 Sum sum = sums.computeIfAbsent(group, _ -> {
                     room.reserve(Sum.HEAP_BYTES + heapBytesOf(group));
-                    return new Sum(figures, stop);
+                    return new Sum(figures, stop, release);
                 });
                 if (!searchChoosesGroups) {
                     sum.add(reading);
@@ -398,7 +398,7 @@ public final class Listings {
     }
 
     private static RowLayout layout(Stop stop, KeyFilter filter, Set<Extra> extras) {
-        return new RowLayout(stop.release(), Set.of(filter.keyIndex()), extras, Stop.daysOf(List.of(stop)));
+        return new RowLayout(stop.release(), Set.of(filter.keyIndex()), extras, List.of(stop));
     }
 
     private static Map<String, String> summary(Release release) {

@@ -74,7 +74,10 @@ public final class LookUps {
         RowReadings readings = readKey(stop, key);
         var found = new RecentLookUps.Found(
                 readings.layout(), readings.all().findFirst().orElseThrow());
-        recent.keep(name, found);
+        // The layout of a watched key holds on to its view, which is too large for the cache.
+        if (!found.layout().figures().hasWatch()) {
+            recent.keep(name, found);
+        }
         return withDetails(found.layout().table(Map.of(), Stream.of(found.reading())));
     }
 

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,21 +38,21 @@ public record Selection(@Nullable Set<String> key, Map<String, String> filters, 
     KeyFilter in(DayKeys day, Catalogue catalogue) {
         List<KeySpec> keys = day.specs();
         int keyIndex = key != null
-                ? keys.indexOf(day.namedBy(key).orElseThrow(() -> day.noKeyWith(key)))
+                ? keys.indexOf(day.namedBy(key).orElseThrow(() -> noSuchKey(key, day, catalogue)))
                 : IntStream.range(0, keys.size())
                         .filter(index -> filters.keySet().stream()
                                 .allMatch(name -> keys.get(index).fields().contains(name)
                                         || catalogue.describes(
                                                 name, keys.get(index).fields())))
                         .findFirst()
-                        .orElseThrow(() -> day.noKeyWith(filters.keySet()));
+                        .orElseThrow(() -> noKeyForFilters(day, catalogue));
         List<String> fields = keys.get(keyIndex).fields();
         day.requireWithinFilter(keyIndex, filters);
         Map<Integer, String> byPosition = new HashMap<>();
         Map<String, String> wanted = new HashMap<>();
         filters.forEach((name, value) -> {
             if (!fields.contains(name) && !catalogue.describes(name, fields)) {
-                throw new Refusal(400, "The key " + fields + " has no field \"" + name + "\" to filter by.");
+                throw noSuchFilter(name, fields, day);
             }
             if (value.isEmpty() && fields.contains(name)) {
                 throw new Refusal(400, "without takes the catalogue's columns, and \"" + name + "\" is a key field.");
@@ -68,5 +69,32 @@ public record Selection(@Nullable Set<String> key, Map<String, String> filters, 
         return itemField < 0 || (search.isEmpty() && wanted.isEmpty())
                 ? new KeyFilter(keyIndex, byPosition, search)
                 : new KeyFilter(keyIndex, byPosition, search, catalogue.id(), itemField, wanted);
+    }
+
+    private static Refusal noSuchKey(Set<String> key, DayKeys day, Catalogue catalogue) {
+        String columns =
+                key.stream().filter(catalogue.columns()::contains).sorted().collect(Collectors.joining(","));
+        return columns.isEmpty()
+                ? day.noKeyWith(key)
+                : day.noKeyWith(
+                        key,
+                        "To rank sums by the catalogue's %s, use --group-by %s (group_by over HTTP)."
+                                .formatted(columns, columns));
+    }
+
+    private Refusal noKeyForFilters(DayKeys day, Catalogue catalogue) {
+        return filters.keySet().stream().filter(Catalogue.DETAILS::contains).allMatch(catalogue.columns()::contains)
+                ? day.noKeyWith(filters.keySet(), "Filter by the fields of only one of them.")
+                : day.noKeyWith(filters.keySet());
+    }
+
+    private static Refusal noSuchFilter(String name, List<String> fields, DayKeys day) {
+        String remedy = day.specs().stream()
+                .map(KeySpec::fields)
+                .filter(other -> other.contains(name) && other.containsAll(fields))
+                .findFirst()
+                .map(other -> "Ask for the key " + String.join(",", other) + " instead.")
+                .orElse("Leave that filter out.");
+        return new Refusal(400, "The key %s has no field \"%s\" to filter by. %s".formatted(fields, name, remedy));
     }
 }

@@ -261,6 +261,19 @@ class LabelsWeekIT {
     }
 
     @Test
+    void totalsFromEachReleaseCoverTheSameTime() {
+        Cli.Run totals = run("get --first 7d --format json", "album=Low Tide", "--with", "High Noon");
+        JsonNode older = run("get --minute 2026-03-06T00:59:00Z --since 73h --format json", "album=High Noon")
+                .json();
+
+        assertThat(totals.json().required("rows"))
+                .map(row -> row.required("minutes_since_release").asInt())
+                .containsExactly(73 * 60, 73 * 60);
+        assertThat(totals.json().at("/rows/1/figure")).isIn(older.get("change_estimate"), older.get("change"));
+        assertThat(totals.err()).contains("Low Tide has been out for only");
+    }
+
+    @Test
     void firstPlaysAreComparedDaysAfterTheirWatch() {
         JsonNode rows = run("get --first 2h --per 1h --format json", "album=Low Tide", "first_plays_since=release")
                 .json()

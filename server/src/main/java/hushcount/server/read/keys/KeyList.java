@@ -214,7 +214,7 @@ public final class KeyList {
             }
             if (!given.containsKey(name)
                     && !(catalogue.describes(name, fields) && given.containsKey(catalogue.field()))) {
-                throw new Refusal(400, "It lacks \"" + name + "\", which group_by names.");
+                throw new Refusal(400, "The key lacks \"" + name + "\", which group_by names.");
             }
         }
         List<Group> own = List.copyOf(details.groupsOf(given, wanted, groupBy).stream()

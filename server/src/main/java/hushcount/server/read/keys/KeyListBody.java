@@ -44,7 +44,7 @@ public final class KeyListBody {
     private @Nullable List<String> groupBy;
     private int size;
     private Set<String> namesOfFirstKey = Set.of();
-    private boolean fromQuery;
+
     private Function<String, List<String>> valuesOfField = _ -> List.of();
 
     private KeyListBody(byte[] body, List<String> optionNames) {
@@ -62,9 +62,7 @@ public final class KeyListBody {
 
     /** Asks for one row: the sum over the keys that a query's parameters stand for. */
     public static KeyListBody ofSum(Map<String, String> query) {
-        KeyListBody sum = parse(Json.write(Map.of(KEYS, List.of(query), "group_by", query.keySet())), List.of());
-        sum.fromQuery = true;
-        return sum;
+        return parse(Json.write(Map.of(KEYS, List.of(query), "group_by", query.keySet())), List.of());
     }
 
     /** Takes the values of key fields that group_by names and keys leave out. It gives none for any other name. */
@@ -196,7 +194,7 @@ public final class KeyListBody {
                 try {
                     spread(readMembers(json), action);
                 } catch (Refusal e) {
-                    throw fromQuery ? e : new Refusal(e.status(), "keys[" + index + "]: " + e.getMessage());
+                    throw size == 1 ? e : new Refusal(e.status(), "keys[" + index + "]: " + e.getMessage());
                 }
             }
             return this;
@@ -224,9 +222,9 @@ public final class KeyListBody {
         for (String name = json.nextName(); name != null; name = json.nextName()) {
             json.nextToken();
             if (values.put(name, text(json, name)) != null) {
-                throw new Refusal(400, "It gives \"" + name + "\" twice.");
+                throw new Refusal(400, "The key gives \"" + name + "\" twice.");
             }
-            require(values.size() <= MOST_MEMBERS, "It has more fields than any key.");
+            require(values.size() <= MOST_MEMBERS, "The key has too many fields.");
         }
         return values;
     }

@@ -13,6 +13,7 @@ import hushcount.server.read.release.Stop;
 import hushcount.server.read.row.FigureColumns;
 import hushcount.server.read.row.RowLayout;
 import hushcount.server.read.row.Table;
+import hushcount.server.read.row.WatchCoverage;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -42,7 +43,19 @@ public final class Movers {
             Supplier<List<? extends @Nullable String>> labels,
             @Nullable Movement movement,
             boolean delayed,
-            double pValue) {}
+            double pValue,
+            @Nullable Watches watches) {}
+
+    /** How much of each period the watch list counted. */
+    private record Watches(WatchCoverage earlier, WatchCoverage later) {
+        static final List<Column> COLUMNS = Stream.concat(
+                        WatchCoverage.COLUMNS.stream(), Stream.of(WatchCoverage.EARLIER_MINUTES))
+                .toList();
+
+        Watches with(Watches other) {
+            return new Watches(earlier.with(other.earlier), later.with(other.later));
+        }
+    }
 
     /** Like a {@code Sum}, it leaves out keys that are hidden, and is unknown if a listed one lacks a change. */
     private static final class Sums {
@@ -98,12 +111,17 @@ public final class Movers {
     /** Those that moved come first, and the larger movements first among them and among the rest. */
     public Table rank(Readings readings, KeyList keys, @Nullable List<String> groupBy) {
         List<String> labels = groupBy != null ? groupBy : fieldsOf(readings);
+        List<Column> watchColumns = readings.layout().figures().hasWatch() ? Watches.COLUMNS : List.of();
         List<Mover> movers = groupBy != null ? ofGroups(readings, keys) : ofKeys(readings, keys, labels);
         double cut = largestPValueOfAMover(
                 movers.stream().mapToDouble(Mover::pValue).sorted().toArray());
         return new Table(
                 Map.of("minute", Minutes.format(later.end().minute())),
-                Stream.of(labels.stream().map(RowLayout::fieldColumn).toList(), RowLayout.MOVEMENT, delayColumns)
+                Stream.of(
+                                labels.stream().map(RowLayout::fieldColumn).toList(),
+                                RowLayout.MOVEMENT,
+                                delayColumns,
+                                watchColumns)
                         .flatMap(List::stream)
                         .toList(),
                 movers.stream()
@@ -117,33 +135,51 @@ public final class Movers {
 
     private List<Mover> ofKeys(Readings readings, KeyList keys, List<String> fields) {
         double correlation = correlation(readings);
+        boolean watched = readings.layout().figures().hasWatch();
         return IntStream.range(0, readings.keys())
                 .mapToObj(key -> mover(
                         () -> valuesOf(keys.encoded().get(key), fields),
                         new Sums(readings, IntStream.of(key)),
-                        correlation))
+                        correlation,
+                        watched ? watchesOf(keys, IntStream.of(key)) : null))
                 .toList();
     }
 
     private List<Mover> ofGroups(Readings readings, KeyList keys) {
         double correlation = correlation(readings);
+        boolean watched = readings.layout().figures().hasWatch();
         return keys.groups().stream()
                 .map(group -> {
                     Sums sums = new Sums(readings, group.keys());
+                    Watches watches = watched ? watchesOf(keys, group.keys()) : null;
                     return group.overlaps()
-                            ? new Mover(group::labels, null, sums.delayed, 1)
-                            : mover(group::labels, sums, correlation);
+                            ? new Mover(group::labels, null, sums.delayed, 1, watches)
+                            : mover(group::labels, sums, correlation, watches);
                 })
                 .toList();
     }
 
-    private static Mover mover(Supplier<List<? extends @Nullable String>> labels, Sums sums, double correlation) {
+    private Watches watchesOf(KeyList keys, IntStream positions) {
+        return positions
+                .mapToObj(keys.encoded()::get)
+                .map(key -> new Watches(
+                        WatchCoverage.of(key, later.end(), new Stop(earlier)),
+                        WatchCoverage.of(key, later.end(), new Stop(later))))
+                .reduce(Watches::with)
+                .orElseThrow();
+    }
+
+    private static Mover mover(
+            Supplier<List<? extends @Nullable String>> labels,
+            Sums sums,
+            double correlation,
+            @Nullable Watches watches) {
         if (sums.lacksChange || sums.later.figures() == 0) {
-            return new Mover(labels, null, sums.delayed, 1);
+            return new Mover(labels, null, sums.delayed, 1, watches);
         }
         Movement movement = Movement.between(sums.earlier.total(0), sums.later.total(0), correlation);
         // A delay can explain a movement of any size.
-        return new Mover(labels, movement, sums.delayed, sums.delayed ? 1 : movement.pValue());
+        return new Mover(labels, movement, sums.delayed, sums.delayed ? 1 : movement.pValue(), watches);
     }
 
     private static double largestPValueOfAMover(double[] sorted) {
@@ -187,7 +223,13 @@ public final class Movers {
     private @Nullable Object[] cells(Mover mover, boolean moved) {
         List<? extends @Nullable String> labels = mover.labels.get();
         int at = labels.size();
-        @Nullable Object[] cells = labels.toArray(new Object[at + RowLayout.MOVEMENT.size() + delayColumns.size()]);
+        int ofWatch = at + RowLayout.MOVEMENT.size() + delayColumns.size();
+        Watches watches = mover.watches;
+        @Nullable Object[] cells = labels.toArray(new Object[ofWatch + (watches == null ? 0 : Watches.COLUMNS.size())]);
+        if (watches != null) {
+            watches.later.put(cells, ofWatch);
+            cells[cells.length - 1] = watches.earlier.minutes();
+        }
         Movement movement = mover.movement;
         if (movement != null && !movement.withheld()) {
             cells[at] = movement.size();

@@ -156,7 +156,7 @@ public final class Readings {
         Set<Extra> extras = answered.getFirst().period() != null
                 ? EnumSet.allOf(Extra.class)
                 : EnumSet.of(Extra.MINUTE, Extra.LISTED);
-        return new RowLayout(shown, keyIndexes(), extras, Stop.daysOf(answered));
+        return new RowLayout(shown, keyIndexes(), extras, answered);
     }
 
     Reading at(int stop, int key) {

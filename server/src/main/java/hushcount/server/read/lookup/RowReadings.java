@@ -71,7 +71,7 @@ public final class RowReadings {
     }
 
     public Sum sum(FigureColumns figures, int stop, Supplier<IntStream> keys) {
-        Sum sum = new Sum(figures, stops.get(stop));
+        Sum sum = new Sum(figures, stops.get(stop), stops.getFirst().release());
         keys.get().forEach(key -> sum.add(own.at(stop, key)));
         BridgedChanges changes = bridged.get(stop);
         if (changes != null) {

@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Matches the fields that an analyst names to a day's key and rollups. */
 public record DayKeys(Day day) {
@@ -103,19 +104,46 @@ public record DayKeys(Day day) {
         });
     }
 
+    /** For fields among which any of the catalogue's names is one that the stored catalogue lacks. */
     public Refusal noKeyWith(Collection<String> fields) {
-        String keys =
-                specs().stream().map(KeySpec::fields).map(Object::toString).collect(Collectors.joining(", "));
+        return noKeyWith(
+                fields,
+                Collections.disjoint(fields, Catalogue.DETAILS)
+                        ? nearestTo(fields)
+                        : "A catalogue's column can stand for a track only if the operator has stored it.");
+    }
+
+    public Refusal noKeyWith(Collection<String> fields, String remedy) {
+        String keys = fieldsByIndex().stream().map(Object::toString).collect(Collectors.joining(", "));
         return new Refusal(
                 400,
-                "The fields %s match no key. The keys of %s are %s.%s"
-                        .formatted(
-                                fields,
-                                Minutes.formatDay(day.number()),
-                                keys,
-                                Collections.disjoint(fields, Catalogue.DETAILS)
-                                        ? ""
-                                        : " A catalogue's column can stand for a track only if the operator has stored it."));
+                "The fields %s match no key. The keys of %s are %s. %s"
+                        .formatted(fields, Minutes.formatDay(day.number()), keys, remedy));
+    }
+
+    /** What to add to these fields, or to leave out of them, to name a key. */
+    private String nearestTo(Collection<String> given) {
+        String missing = fewest(
+                fieldsByIndex().stream().filter(key -> key.containsAll(given)).map(key -> without(key, given)));
+        if (!missing.isEmpty()) {
+            return "Add " + missing + ".";
+        }
+        String surplus =
+                fewest(fieldsByIndex().stream().filter(given::containsAll).map(key -> without(given, key)));
+        return surplus.isEmpty() ? "Give exactly the fields of one of them." : "Leave out " + surplus + ".";
+    }
+
+    private static List<String> without(Collection<String> fields, Collection<String> others) {
+        return fields.stream().filter(field -> !others.contains(field)).toList();
+    }
+
+    private static String fewest(Stream<List<String>> choices) {
+        List<List<String>> all = choices.toList();
+        int least = all.stream().mapToInt(List::size).min().orElse(0);
+        return all.stream()
+                .filter(fields -> fields.size() == least)
+                .map(fields -> String.join(" and ", fields))
+                .collect(Collectors.joining(" or "));
     }
 
     /** The index here of a key or rollup of another day, which settings may have moved. */

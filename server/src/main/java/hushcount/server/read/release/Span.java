@@ -18,6 +18,11 @@ public record Span(@Nullable Integer since, Release end) {
         return end.minute() - firstMinute() + 1;
     }
 
+    /** How many of its minutes lie from the first to the last, both included. */
+    public int minutesWithin(int first, int last) {
+        return Math.max(0, Math.min(last, end.minute()) - Math.max(first, firstMinute()) + 1);
+    }
+
     public int[] minutes() {
         return since == null ? new int[] {end.minute()} : new int[] {since, end.minute()};
     }

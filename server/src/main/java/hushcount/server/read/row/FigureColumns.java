@@ -22,21 +22,24 @@ public final class FigureColumns {
     public static final List<Column> DELAY =
             List.of(new Column("delayed", Column.Type.FLAG), new Column("delayed_as_of", Column.Type.MINUTE));
 
-    static final List<Column> ALL = Stream.of(COUNT, ESTIMATE, CHANGE, CHANGE_ESTIMATE, COVERAGE, DELAY)
+    static final List<Column> ALL = Stream.of(
+                    COUNT, ESTIMATE, CHANGE, CHANGE_ESTIMATE, COVERAGE, DELAY, WatchCoverage.COLUMNS)
             .flatMap(List::stream)
             .toList();
 
     private final boolean estimates;
     private final boolean changes;
     private final boolean delays;
+    private final boolean watched;
     private boolean errorParts;
     private final List<Column> columns = new ArrayList<>(COUNT);
 
     /** @param delays whether a day that is read measures them. Earlier days keep the columns that they were published with. */
-    FigureColumns(boolean estimates, boolean changes, boolean delays) {
+    FigureColumns(boolean estimates, boolean changes, boolean delays, boolean watched) {
         this.estimates = estimates;
         this.changes = changes;
         this.delays = delays;
+        this.watched = watched;
         columns.addAll(estimates ? ESTIMATE : List.of());
         if (changes) {
             columns.addAll(CHANGE);
@@ -44,11 +47,16 @@ public final class FigureColumns {
             columns.addAll(COVERAGE);
             columns.addAll(delays ? DELAY : List.of());
         }
+        columns.addAll(watched ? WatchCoverage.COLUMNS : List.of());
     }
 
     /** The columns that either has. */
     public FigureColumns with(FigureColumns other) {
-        return new FigureColumns(estimates || other.estimates, changes || other.changes, delays || other.delays);
+        return new FigureColumns(
+                estimates || other.estimates,
+                changes || other.changes,
+                delays || other.delays,
+                watched || other.watched);
     }
 
     /** For sums with a change, which then end with its {@link ErrorParts}. */
@@ -57,6 +65,15 @@ public final class FigureColumns {
         longer.errorParts = true;
         longer.columns.addAll(ErrorParts.COLUMNS);
         return longer;
+    }
+
+    /** Whether a row may be of the watch list, so that all have its {@link WatchCoverage}. */
+    public boolean hasWatch() {
+        return watched;
+    }
+
+    void putWatch(@Nullable Object[] cells, int first, WatchCoverage watch) {
+        watch.put(cells, first + columns.indexOf(WatchCoverage.COLUMNS.getFirst()));
     }
 
     boolean hasErrorParts() {

@@ -7,10 +7,14 @@ import hushcount.privacy.Parameters;
 import hushcount.server.read.figure.Reading;
 import hushcount.server.read.release.Counted;
 import hushcount.server.read.release.Release;
+import hushcount.server.read.release.Stop;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +44,9 @@ public final class RowLayout {
     private static final Column LISTED = new Column("listed", Column.Type.FLAG);
     private static final Column UNCONFIRMED = new Column("unconfirmed", Column.Type.FLAG);
     private static final Set<String> OWN_NAMES = Stream.of(
-                    FigureColumns.ALL, MOVEMENT, List.of(KEYS, MINUTE, LISTED, UNCONFIRMED))
+                    FigureColumns.ALL,
+                    MOVEMENT,
+                    List.of(KEYS, MINUTE, LISTED, UNCONFIRMED, WatchCoverage.EARLIER_MINUTES))
             .flatMap(List::stream)
             .map(Column::name)
             .collect(Collectors.toUnmodifiableSet());
@@ -54,11 +60,16 @@ public final class RowLayout {
     private final int unconfirmedColumn;
     private final Counted counted;
 
+    /** Null unless a row may be of the watch list, since a layout that is cached must not hold on to a view. */
+    private final @Nullable Function<Reading, WatchCoverage> watchOf;
+
     /**
      * @param keyIndexes the keys and rollups of {@code shown} that rows may have
-     * @param days a release of each day that is read
+     * @param stops those at which rows are read
      */
-    public RowLayout(Release shown, Set<Integer> keyIndexes, Set<Extra> extras, List<Release> days) {
+    public RowLayout(Release shown, Set<Integer> keyIndexes, Set<Extra> extras, List<Stop> stops) {
+        List<Release> days = Stop.daysOf(stops);
+
         Parameters parameters = shown.parameters();
         counted = Counted.by(shown, keyIndexes, days);
         minuteColumn = add(extras.contains(Extra.MINUTE), List.of(MINUTE));
@@ -73,11 +84,20 @@ public final class RowLayout {
         figures = new FigureColumns(
                 days.stream().anyMatch(day -> day.parameters().estimation().enabled()),
                 extras.contains(Extra.CHANGE),
-                days.stream().anyMatch(day -> day.parameters().versions().measuresDelays()));
+                days.stream().anyMatch(day -> day.parameters().versions().measuresDelays()),
+                keyIndexes.stream().anyMatch(index -> WatchCoverage.isWatchList(shown, index)));
+        watchOf = figures.hasWatch() ? watchAt(stops, shown) : null;
         firstFigureColumn = add(true, figures.columns());
         listedColumn = add(extras.contains(Extra.LISTED), List.of(LISTED));
         unconfirmedColumn =
                 add(days.stream().map(Release::parameters).anyMatch(KnownKeys::marksUnconfirmed), List.of(UNCONFIRMED));
+    }
+
+    private static Function<Reading, WatchCoverage> watchAt(List<Stop> stops, Release shown) {
+        Map<Integer, Stop> byMinute = new HashMap<>();
+        stops.forEach(stop -> byMinute.put(stop.release().minute(), stop));
+        return reading ->
+                WatchCoverage.of(reading.key(), shown, Objects.requireNonNull(byMinute.get(reading.minute())));
     }
 
     /** The position of the first, or -1 if they are not wanted. */
@@ -114,6 +134,9 @@ public final class RowLayout {
             cells[places[field]] = values.get(field);
         }
         figures.put(cells, firstFigureColumn, reading.total(), reading.change(), reading.delayed(), reading.coverage());
+        if (watchOf != null) {
+            figures.putWatch(cells, firstFigureColumn, watchOf.apply(reading));
+        }
         if (minuteColumn >= 0) {
             cells[minuteColumn] = reading.minute();
         }

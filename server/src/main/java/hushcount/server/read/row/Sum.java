@@ -5,6 +5,7 @@ import hushcount.server.read.figure.Changes;
 import hushcount.server.read.figure.Figure;
 import hushcount.server.read.figure.FigureSum;
 import hushcount.server.read.figure.Reading;
+import hushcount.server.read.release.Release;
 import hushcount.server.read.release.Stop;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -22,12 +23,16 @@ public final class Sum {
 
     private final FigureColumns figures;
     private final Stop stop;
+    private final Release shown;
     private final FigureSum totals = new FigureSum();
     private Changes changes;
     private boolean hasKeys;
     private boolean overlaps;
+    private WatchCoverage watch = WatchCoverage.NONE;
 
-    public Sum(FigureColumns figures, Stop stop) {
+    /** The keys are in the encoding of the day of {@code shown}. */
+    public Sum(FigureColumns figures, Stop stop, Release shown) {
+        this.shown = shown;
         this.figures = figures;
         this.stop = stop;
         changes = new Changes(stop);
@@ -36,6 +41,10 @@ public final class Sum {
     public void add(Reading reading) {
         totals.add(reading.total());
         changes.add(reading);
+        if (figures.hasWatch()) {
+            WatchCoverage own = WatchCoverage.of(reading.key(), shown, stop);
+            watch = hasKeys ? watch.with(own) : own;
+        }
         hasKeys = true;
     }
 
@@ -74,6 +83,9 @@ public final class Sum {
                 change,
                 changes.delayed(),
                 stop.coverage());
+        if (figures.hasWatch()) {
+            figures.putWatch(cells, labels.size(), watch);
+        }
         if (figures.hasErrorParts() && change != null) {
             ErrorParts.put(cells, cells.length - 1 - ErrorParts.COLUMNS.size(), change, changes.roundings());
         }
