@@ -565,3 +565,4 @@ These tests pinned the former first day, which had 120 paced points that never r
 | `ParametersTest`, `SettingsTomlTest`, `ChargesTest` | They name the new default and setting. |
 | `PreferredKeysIT`, and three cases of `PreferredKeysTest` | Deleted with the choosing of preferred keys. `PricesIT` takes the first one's place. No test now reads a stored day with preferred keys through a node. |
 | Other tests of preferred keys | They take a fixed filter. |
+| `profile.test.js`, albums aligned by their times | It expected 790 for the older album: its first 48 hours, beside 25 of the newer one. That was [the bug](bugs/misleading-answers.md). It now expects 700, and 25 hours in both captions. |

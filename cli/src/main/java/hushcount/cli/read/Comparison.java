@@ -1,5 +1,7 @@
 package hushcount.cli.read;
 
+import hushcount.privacy.WatchList;
+import java.util.Optional;
 import hushcount.cli.api.Api;
 import hushcount.cli.api.Failure;
 import hushcount.cli.api.StandardOutput;
@@ -97,7 +99,9 @@ final class Comparison {
         if (inPeriods) {
             subjects.forEach(subject -> lines.addAll(periodsOf(api, subject, options)));
         } else {
-            lines.addAll(totalsOf(api, subjects, Objects.requireNonNull(first).truncatedTo(ChronoUnit.MINUTES)));
+            // A day after the watch may have no watch list to read.
+long most = key.containsKey(WatchList.FIELD) ? WatchList.MINUTES : Long.MAX_VALUE;
+lines.addAll(totalsOf(api, subjects, Duration.ofMinutes(Math.min(most, Objects.requireNonNull(first).toMinutes()))));
         }
         lines.sort(Comparator.comparingLong(
                 line -> line.minutesOut == null ? line.minute.getEpochSecond() : line.minutesOut));
@@ -273,19 +277,15 @@ final class Comparison {
     }
 
     private void printTable(List<Line> lines) {
-        Table table = new Table(
-                List.of(first == null ? "minute" : "since release", "name", "change", "95% interval", "quality"));
+        Optional<String> onWatch = Answer.noteOnWatch(lines.stream().map(Line::answer));
+Table table = new Table(List.of(first == null ? "minute" : "since release", "name", "change", "95% interval", "quality", onWatch.isPresent() ? "counted_until" : ""));
         for (Line line : lines) {
             Answer answer = line.answer.shown();
-            table.add(
-                    line.period,
-                    line.name,
-                    answer.spelt(),
-                    answer.interval(),
-                    answer.quality().word());
+            String until = answer.watch() == null ? null : answer.watch().countedUntil();
+table.add(line.period, line.name, answer.spelt(), answer.interval(), answer.quality().word(), Objects.requireNonNullElse(until, ""));
         }
         System.out.println(table);
-        Answer.noteOnWatch(lines.stream().map(Line::answer)).ifPresent(System.err::println);
+        onWatch.ifPresent(System.err::println);
         lines.stream()
                 .map(line -> line.answer.shown().quality())
                 .distinct()
