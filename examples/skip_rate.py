@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Prints a track's skips for each play today, with a 95% interval. The cluster needs the rollup ["track", "type"].
 
-Usage: HUSHCOUNT_URL=... HUSHCOUNT_TOKEN=... examples/skip_rate.py TRACK [SINCE]
+Usage: HUSHCOUNT_URL=... HUSHCOUNT_TOKEN=... examples/skip_rate.py TRACK_ID [SINCE]
 For HTTPS, set HUSHCOUNT_CA to the cluster's ca.pem.
 """
 
@@ -45,7 +45,7 @@ def main(track: str, since: str | None = None) -> None:
     hidden = skips[value] is None or plays[value] is None
     interval = None if hidden else fieller(skips[value], plays[value], plays[stddev])
     if interval is None:
-        sys.exit("The track is too small for a rate: it is not listed, or its plays cannot be told from zero.")
+        sys.exit(f"The track {track!r} has too few plays for a rate. Check that this is an id, not a title.")
     print(f"{skips[value] / plays[value]:.1%} skipped, {interval[0]:.1%} to {interval[1]:.1%}")
 
 

@@ -46,7 +46,7 @@ export function showBudget({ privacy, view }, spent) {
     ),
     part(
       `Caps on each listener`,
-      `At most ${formatNumber(caps.per_key)} of a listener's events count on one key. n of them cost up to n² of the listener's ${formatNumber(caps.points)} points a day.${hourly}${first} Figures add the events past the caps back, wherever those can be estimated.`,
+      `At most ${formatNumber(caps.per_key)} of a listener's events count on one key. Each also spends some of the listener's ${formatNumber(caps.points)} points a day, and repeats spend more.${hourly}${first} Figures add the events past the caps back, wherever those can be estimated.`,
     ),
     part(
       `Listed from about ${formatNumber(view.min_threshold)}`,

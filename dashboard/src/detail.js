@@ -151,7 +151,7 @@ function caveatsFor({ view }, { key, today, yesterday, soFar, lastHour, hourly }
     newest?.unconfirmed && "It is listed only because its name was public already. Perhaps nobody has played it.",
     isSaturated(newest, "count") &&
       standsClear(count) &&
-      "This is the count after caps. They may have refused most events, or there are too few to measure how many.",
+      "This is the count after caps. How many events they left out is not known.",
     [soFar, lastHour, ...(hourly ? today : [])].some((row) => row?.delayed) &&
       "The feed was delayed: many events count in a later period than their own. A rise or fall there may be the feed's.",
   ];

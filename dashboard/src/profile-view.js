@@ -7,7 +7,7 @@ import { labelsOf, valueOf } from "./keys.js";
 import { nameOfValue } from "./places.js";
 import { comparedNames, MOST_COMPARED } from "./profile.js";
 import { showTrends } from "./trends.js";
-import { formatLength } from "./time.js";
+import { formatLength, parseMinute } from "./time.js";
 
 /** @typedef {import("./profile.js").Profile} Profile */
 
@@ -87,11 +87,23 @@ export function showProfile(profile, largestRows) {
   showParts(profile);
 }
 
+/**
+ * How many minutes a total covers, from the release on. It is NaN if there is no total.
+ * @param {Profile["subjects"][number]} subject
+ */
+function minutesOut({ total, periods, releasedAt }) {
+  const first = Math.max(parseMinute(String(total?.change_since)) + 1, releasedAt ?? -Infinity);
+  return parseMinute(String(periods.at(-1)?.minute)) + 1 - first;
+}
+
 /** @param {Profile} profile */
-function noteOn({ subjects, hourly }) {
+function noteOn({ subjects, hourly, aligned }) {
   const missing = Math.max(...subjects.map(({ total }) => total?.missing_minutes ?? 0));
   return [
     missing > 0 && `Up to ${formatLength(missing)} have no release, and are left out.`,
+    aligned &&
+      new Set(subjects.map(minutesOut)).size > 1 &&
+      "The totals cover different lengths of time, so compare the curves.",
     subjects.some(({ periods }) => periods.some((row) => row.delayed)) &&
       `The feed was delayed in some ${hourly ? "hours" : "days"}, so a rise or fall there may be the feed's.`,
   ]
@@ -106,7 +118,8 @@ function showTotals({ subjects, unit }) {
     byId("profile-totals"),
     subjects.map((subject, place) => ({ id: subject.name, subject, place })),
     () => el("div", {}, el("dt", {}, el("span", {}), el("a", {}, "✕")), el("dd", {}), el("dd", {}), el("dd", {})),
-    (tile, { subject: { name, title, released, from, total }, place }) => {
+    (tile, { subject, place }) => {
+      const { name, title, released, from, total } = subject;
       const [heading, value, interval, since] = /** @type {[Element, Element, Element, Element]} */ ([
         ...tile.children,
       ]);
@@ -125,7 +138,9 @@ function showTotals({ subjects, unit }) {
       value.className = !answer || isDoubtful(answer) ? "value muted" : "value";
       fill(value, answer ? formatNumber(answer.value) : "Not published");
       fill(interval, answer && `${answer.interval} `, answer && qualityOf(answer));
-      fill(since, `${counted} ${from === released ? "since release on" : "from"} ${from}`);
+      const minutes = minutesOut(subject);
+      const span = from === released && minutes > 0 ? `in the first ${formatLength(minutes)} since release on` : "from";
+      fill(since, `${counted} ${span} ${from}`);
     },
   );
 }

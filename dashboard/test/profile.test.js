@@ -75,6 +75,8 @@ test("aligns albums by their times of release, whatever the date of an earlier s
   ]);
   const page = await open({ page: "album", name: "Low Tide", with: "High Noon", align: "release" });
   await shows(page, "#profile-totals", /Low Tide\D*1,600.*since release on 2026-03-06.*High Noon✕790/);
+  await shows(page, "#profile-totals", /Low Tide.*in the first 25 hours.*High Noon.*in the first 2 days/);
+  await shows(page, "#profile-note", "compare the curves");
   for (let hour = 49; hour >= 3; hour--) await page.locator("#trends").press("ArrowLeft");
   await shows(page, "#trends-readout", /^Hour 3Low Tide 0 .*High Noon 700 /);
 });

@@ -14,9 +14,9 @@ public enum Verdict {
     LATE(
             3,
             "late",
-            "time is further behind the cluster's clock than time.lateness allows; if the end of its day is too,"
-                    + " an earlier send may have counted"),
-    EARLY(4, "early", "time is further ahead of the cluster's clock than time.earliness allows"),
+            "time is further behind the cluster's clock than time.lateness allows. If its whole day is that old,"
+                    + " the cluster no longer knows whether an earlier send counted"),
+    EARLY(4, "early", "time is further ahead of the cluster's clock than time.earliness allows ('hushcount status' shows that clock)"),
     CAPPED_POINTS(5, "capped", "the user has too few of the day's points left (caps.points)"),
     CAPPED_PER_KEY(6, "capped", "the user has reached the day's limit for this key (caps.per_key)"),
     CAPPED_PER_HOUR(7, "capped", "the user has reached this hour's limit (caps.per_hour)"),

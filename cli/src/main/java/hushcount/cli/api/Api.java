@@ -81,7 +81,8 @@ public final class Api {
             boolean problem = headers.firstValue("Content-Type").orElse("").contains("json");
             String detail = problem ? json().path("detail").asString("refused") : "this is not a hushcount answer";
             String hint = status == 401 || status == 403 ? "; check HUSHCOUNT_TOKEN" : "";
-            String message = detail + " (HTTP " + status + hint + ")";
+            // Commands post the one key that was typed as a list, which the user never sees.
+            String message = detail.replaceFirst("^keys\\[0]: ", "") + " (HTTP " + status + hint + ")";
             return asksToRetry(status) ? Failure.outage(message, null) : new Failure(message);
         }
     }

@@ -26,7 +26,7 @@ public record Answer(
         GOOD("the interval lies within 10% of the figure."),
         FAIR("the interval lies within 30% of the figure."),
         ROUGH("the interval reaches further than 30% from the figure."),
-        AT_LEAST("the count after caps. They may have refused most events, or it is not measured how many."),
+        AT_LEAST("the events that the caps let through. How many they left out is not known, so quote the lower end."),
         NOISE("noise alone could give this figure."),
         DELAYED(
                 "many events arrived late and count in another period than their own, so a rise or fall may be the feed's."),

@@ -202,6 +202,7 @@ final class Comparison {
                     line.answer.quality().word());
         }
         System.out.println(table);
+        System.err.println("Each row is one period, named by its end, and not a running total.");
         lines.stream()
                 .map(line -> line.answer.quality())
                 .distinct()

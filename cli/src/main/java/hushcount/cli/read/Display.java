@@ -1,8 +1,12 @@
 package hushcount.cli.read;
 
 import hushcount.cli.api.Api;
+import hushcount.formats.Json;
+import hushcount.privacy.WatchList;
+import java.time.Instant;
+import java.time.ZoneOffset;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.Optional;
 import picocli.CommandLine.Option;
 import tools.jackson.databind.JsonNode;
 
@@ -19,25 +23,20 @@ final class Display {
     Format format = Format.TABLE;
 
     void print(Api api, String path, Question question) {
-        show(
-                api.read(formatted(question).at(path)),
-                Stream.ofNullable(question.parameters().get("type")).toList());
+        show(api, api.read(formatted(question).at(path)), Json.MAPPER.valueToTree(question.parameters()));
     }
 
     /** Asks with a body. */
     void print(Api api, String path, JsonNode request) {
-        show(
-                api.query(formatted(Question.about(List.of())).at(path), request),
-                request.path("keys").findValuesAsString("type").stream()
-                        .distinct()
-                        .toList());
+        show(api, api.query(formatted(Question.about(List.of())).at(path), request), request);
     }
 
     private Question formatted(Question question) {
         return format == Format.TABLE ? question : question.with("format", format);
     }
 
-    private void show(Api.Response response, List<String> askedTypes) {
+    /** @param asked the question's fields and options, which a group's row does not repeat */
+    private void show(Api api, Api.Response response, JsonNode asked) {
         if (format != Format.TABLE) {
             System.out.print(response.text());
             return;
@@ -47,8 +46,10 @@ final class Display {
         boolean listeners = Answer.areOfListeners(response);
         TerminalRows rows =
                 new TerminalRows(many ? answer.get("rows").valueStream().toList() : List.of(answer), listeners);
-        if (many && answer.has("minute")) {
-            System.out.println("Release " + answer.get("minute").asString());
+        // A series is of many releases, and names none.
+        Optional<String> release = many ? answer.optional("minute").map(JsonNode::asString) : response.headers().firstValue("Hushcount-Minute");
+        if (many || !answer.has("minute")) {
+            release.ifPresent(minute -> System.out.println("Release " + minute));
         }
         System.out.println(
                 rows.rows().isEmpty()
@@ -58,8 +59,21 @@ final class Display {
             System.out.println("\nSum\n" + new TerminalRows(List.of(answer.get("sum")), listeners).table());
         }
         if (!rows.rows().isEmpty()) {
-            System.err.println(rows.unit(askedTypes));
+            System.err.println(rows.unit(asked.findValuesAsString("type").stream().distinct().toList()));
+        }
+        if (asked.findValue(WatchList.FIELD) != null || answer.findValue(WatchList.FIELD) != null) {
+            System.err.println("Only a track's first " + WatchList.MINUTES + " minutes are watched. After those its total stands still, whoever listens.");
         }
         rows.notes().forEach(System.err::println);
+        if (!asked.has("minute") && !asked.has("_minute")) {
+            release.map(Instant::parse).ifPresent(minute -> warnIfBehind(api, minute));
+        }
+    }
+
+    /** One more field can turn today's count into yesterday's, by naming a daily rollup. Only an hour's last release can be such a one's. */
+    private static void warnIfBehind(Api api, Instant release) {
+        if (release.atOffset(ZoneOffset.UTC).getMinute() == 59 && ReleaseWalk.latest(api).isAfter(release)) {
+            System.err.println("These figures end with the release " + release + ", which is not the latest. Some rollups are published only hourly or daily.");
+        }
     }
 }

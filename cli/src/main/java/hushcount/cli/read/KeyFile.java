@@ -162,9 +162,7 @@ final class KeyFile {
         if (!problem.endsWith("is missing") && !problem.contains("has no column")) {
             return "";
         }
-        return day.path("rollups")
-                .valueStream()
-                .map(rollup -> " Or read a rollup: --key " + String.join(",", fields(rollup)) + ".")
-                .collect(Collectors.joining("", ". Give a field as FIELD=VALUE, or name its column with --field.", ""));
+        String rollups = day.path("rollups").valueStream().map(rollup -> "--key " + String.join(",", fields(rollup))).collect(Collectors.joining(" or "));
+        return ". Give a field as FIELD=VALUE, or name its column with --field." + (rollups.isEmpty() ? "" : " Or read a rollup, with " + rollups + ".");
     }
 }

@@ -23,6 +23,9 @@ public record TerminalRows(List<JsonNode> rows, boolean listeners) {
             Pattern.compile("count|change|(change_)?(stddev|low|high|estimate(_low|_high)?|refused_percent|saturated)"
                     + "|movement(_low|_high)?|moved|listed|unconfirmed|delayed(_as_of)?");
 
+    private static final String CHECK_SPELLING =
+            "A misspelt value also reads as noise, so check the spelling and the case: play and not plays, GB and not gb or UK.";
+
     Table table() {
         boolean gaps = hasGaps();
         List<String> names = NAMES.stream().filter(this::anyHas).toList();
@@ -74,7 +77,12 @@ public record TerminalRows(List<JsonNode> rows, boolean listeners) {
         if (anyHas("listed")
                 && rows.stream().noneMatch(row -> row.path("listed").asBoolean(false))) {
             notes.add(
-                    "No key here is listed. One that nobody played reads as noise too, so check the spelling, as of GB for UK.");
+                    "No key here is large enough to be listed. " + CHECK_SPELLING);
+        } else if (anyHas("keys") && rows.stream().allMatch(row -> Answer.of(row, listeners).quality() == Answer.Quality.NOISE)) {
+            notes.add(CHECK_SPELLING);
+        }
+        if (anyHas("change")) {
+            notes.add("change: the figure for the period, and not its difference from an earlier one.");
         }
         if (hasGaps()) {
             notes.add(

@@ -123,7 +123,7 @@ final class ReportReader {
 
     private List<Line> lines(String part, Api.Response response, BiFunction<JsonNode, Answer, Line> line) {
         if (UNANSWERABLE.contains(response.status())) {
-            omissions.add("Left out " + part + ": " + response.refusal().getMessage());
+            omissions.add("The report leaves out " + part + ", which the cluster cannot give: " + response.refusal().getMessage());
             return List.of();
         }
         boolean listeners = Answer.areOfListeners(response);

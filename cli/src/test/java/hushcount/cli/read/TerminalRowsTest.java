@@ -88,4 +88,10 @@ class TerminalRowsTest {
     void anUnlistedKeyMayBeMisspelt() {
         assertThat(of("'listed': false").notes()).anyMatch(note -> note.contains("check the spelling"));
     }
+
+    @Test
+    void soMayASumThatIsOnlyNoise() {
+        assertThat(of("'keys': 3, 'estimate_low': -5").notes()).anyMatch(note -> note.contains("check the spelling"));
+        assertThat(of("'keys': 3").notes()).noneMatch(note -> note.contains("check the spelling"));
+    }
 }

@@ -51,7 +51,7 @@ public record Selection(@Nullable Set<String> key, Map<String, String> filters, 
         Map<String, String> wanted = new HashMap<>();
         filters.forEach((name, value) -> {
             if (!fields.contains(name) && !catalogue.describes(name, fields)) {
-                throw new Refusal(400, "The key " + fields + " has no field \"" + name + "\" to filter by.");
+                throw new Refusal(400, "The key " + fields + " has no field \"" + name + "\" to filter by. Name no key, and the first that has this field is read.");
             }
             if (value.isEmpty() && fields.contains(name)) {
                 throw new Refusal(400, "without takes the catalogue's columns, and \"" + name + "\" is a key field.");

@@ -108,14 +108,14 @@ public record DayKeys(Day day) {
                 specs().stream().map(KeySpec::fields).map(Object::toString).collect(Collectors.joining(", "));
         return new Refusal(
                 400,
-                "The fields %s match no key. The keys of %s are %s.%s"
+                "The fields %s match no key. On %s the cluster counts by %s. Give all the fields of one of those.%s"
                         .formatted(
                                 fields,
                                 Minutes.formatDay(day.number()),
                                 keys,
                                 Collections.disjoint(fields, Catalogue.DETAILS)
                                         ? ""
-                                        : " A catalogue's column can stand for a track only if the operator has stored it."));
+                                        : " If a catalogue is stored, its columns can stand for a track in a look-up, and a ranking of tracks can be grouped by them."));
     }
 
     /** The index here of a key or rollup of another day, which settings may have moved. */
