@@ -115,7 +115,7 @@ public record DayKeys(Day day) {
                                 keys,
                                 Collections.disjoint(fields, Catalogue.DETAILS)
                                         ? ""
-                                        : " If a catalogue is stored, its columns can stand for a track in a look-up, and a ranking of tracks can be grouped by them."));
+                                        : " If the operator has stored a catalogue, its columns can stand for a track in a look-up, and a ranking of tracks can be grouped by them."));
     }
 
     /** The index here of a key or rollup of another day, which settings may have moved. */
