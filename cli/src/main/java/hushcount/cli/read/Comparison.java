@@ -1,7 +1,5 @@
 package hushcount.cli.read;
 
-import hushcount.privacy.WatchList;
-import java.util.Optional;
 import hushcount.cli.api.Api;
 import hushcount.cli.api.Failure;
 import hushcount.cli.api.StandardOutput;
@@ -10,6 +8,7 @@ import hushcount.cli.api.Times;
 import hushcount.formats.output.Column;
 import hushcount.formats.output.RowFormat;
 import hushcount.formats.output.RowWriter;
+import hushcount.privacy.WatchList;
 import hushcount.server.catalogue.Catalogue;
 import hushcount.server.settings.Durations;
 import java.io.IOException;
@@ -25,6 +24,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -100,8 +100,12 @@ final class Comparison {
             subjects.forEach(subject -> lines.addAll(periodsOf(api, subject, options)));
         } else {
             // A day after the watch may have no watch list to read.
-long most = key.containsKey(WatchList.FIELD) ? WatchList.MINUTES : Long.MAX_VALUE;
-lines.addAll(totalsOf(api, subjects, Duration.ofMinutes(Math.min(most, Objects.requireNonNull(first).toMinutes()))));
+            long most = key.containsKey(WatchList.FIELD) ? WatchList.MINUTES : Long.MAX_VALUE;
+            lines.addAll(totalsOf(
+                    api,
+                    subjects,
+                    Duration.ofMinutes(
+                            Math.min(most, Objects.requireNonNull(first).toMinutes()))));
         }
         lines.sort(Comparator.comparingLong(
                 line -> line.minutesOut == null ? line.minute.getEpochSecond() : line.minutesOut));
@@ -278,11 +282,23 @@ lines.addAll(totalsOf(api, subjects, Duration.ofMinutes(Math.min(most, Objects.r
 
     private void printTable(List<Line> lines) {
         Optional<String> onWatch = Answer.noteOnWatch(lines.stream().map(Line::answer));
-Table table = new Table(List.of(first == null ? "minute" : "since release", "name", "change", "95% interval", "quality", onWatch.isPresent() ? "counted_until" : ""));
+        Table table = new Table(List.of(
+                first == null ? "minute" : "since release",
+                "name",
+                "change",
+                "95% interval",
+                "quality",
+                onWatch.isPresent() ? "counted_until" : ""));
         for (Line line : lines) {
             Answer answer = line.answer.shown();
             String until = answer.watch() == null ? null : answer.watch().countedUntil();
-table.add(line.period, line.name, answer.spelt(), answer.interval(), answer.quality().word(), Objects.requireNonNullElse(until, ""));
+            table.add(
+                    line.period,
+                    line.name,
+                    answer.spelt(),
+                    answer.interval(),
+                    answer.quality().word(),
+                    Objects.requireNonNullElse(until, ""));
         }
         System.out.println(table);
         onWatch.ifPresent(System.err::println);

@@ -286,8 +286,12 @@ class LabelsWeekIT {
                 .json();
         assertThat(rows).hasSize(2);
         assertThat(rows.get(0).get("figure")).isEqualTo(hour.get("count"));
-assertThat(run("get --first 48h", "album=Low Tide", "first_plays_since=release").ok()).contains("counted_until", "2026-03-06T07:07:00Z");
-assertThat(run("get --first 4h --per 1h", "album=Low Tide", "first_plays_since=release").ok()).containsPattern("3h to 4h +Low Tide +unwatched");
+        assertThat(run("get --first 48h", "album=Low Tide", "first_plays_since=release")
+                        .ok())
+                .contains("counted_until", "2026-03-06T07:07:00Z");
+        assertThat(run("get --first 4h --per 1h", "album=Low Tide", "first_plays_since=release")
+                        .ok())
+                .containsPattern("3h to 4h +Low Tide +unwatched");
     }
 
     @Test
