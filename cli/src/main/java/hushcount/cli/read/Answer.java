@@ -64,6 +64,8 @@ public record Answer(
     }
 
     /**
+     * How much of a figure's time the watch list counted.
+     *
      * @param countedUntil the last minute whose events are in the figure; null before the watch
      * @param minutes how many of the figure's minutes lie in the watch
      * @param measured false if the figure only reflects when the watch began or ended
