@@ -78,7 +78,7 @@ test("keeps the chosen track from Worldwide to By region to a country", async ()
 });
 
 test("gives a rollup's own caps", async () => {
-  await shows(await open({ view: "track" }), "#budget", /At most 3 of a listener's events.*listener's 90 points/);
+  await shows(await open({ view: "track" }), "#budget", /At most 3 of a listener's events.*has 90 points/);
 });
 
 test("reads everything again under another token", async () => {
