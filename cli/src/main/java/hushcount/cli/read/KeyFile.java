@@ -147,7 +147,7 @@ final class KeyFile {
             }
             record.notes().forEach(System.err::println);
         } catch (BadInputException e) {
-            throw new Failure(file + ": " + e.getMessage() + advice(String.valueOf(e.getMessage()), day));
+            throw new Failure(file + ": " + e.getMessage() + (e.lacksName() ? adviceOnMissingField(day) : ""));
         }
         if (records.isEmpty()) {
             throw new Failure(file + " has no keys");
@@ -158,13 +158,12 @@ final class KeyFile {
         return records;
     }
 
-    private static String advice(String problem, JsonNode day) {
-        if (!problem.endsWith("is missing") && !problem.contains("has no column")) {
-            return "";
-        }
-        return day.path("rollups")
+    private static String adviceOnMissingField(JsonNode day) {
+        String rollups = day.path("rollups")
                 .valueStream()
-                .map(rollup -> " Or read a rollup: --key " + String.join(",", fields(rollup)) + ".")
-                .collect(Collectors.joining("", ". Give a field as FIELD=VALUE, or name its column with --field.", ""));
+                .map(rollup -> "--key " + String.join(",", fields(rollup)))
+                .collect(Collectors.joining(" or "));
+        return ". Give a field as FIELD=VALUE, or name its column with --field."
+                + (rollups.isEmpty() ? "" : " Or read a rollup: " + rollups + ".");
     }
 }

@@ -211,8 +211,8 @@ public final class LedgerService implements AutoCloseable {
     }
 
     /** Events are slowed once the counters of most of a shard's nodes have been behind for long. */
-    public void watchCounters(Supplier<Duration> behindFor) {
-        backlogs.watchCounters(behindFor);
+    public void watchCounters(Supplier<Duration> behindFor, BooleanSupplier areRecounting) {
+        backlogs.watchCounters(behindFor, areRecounting);
     }
 
     /** See {@link NodeReport#backlogs}. */
@@ -307,11 +307,13 @@ public final class LedgerService implements AutoCloseable {
             return UPKEEP_GAP;
         }
         leads.follow(view);
+        long heldRowBytes = heldRowBytesOfACopy();
         for (Copy copy : copies.values()) {
             copy.machine.keepFrom(
                     horizon.firstKeptDay(view, copy.shard.placement().members()));
             copy.outbox().retainFrom(Minutes.firstOf(view.schedule().firstRetainedDay()));
             copy.outbox().trimThrough(view.progress().durableMinute());
+            copy.outbox().holdUpTo(heldRowBytes);
             copy.freeTrimmedRows();
         }
         replicas.follow(view);
@@ -319,6 +321,13 @@ public final class LedgerService implements AutoCloseable {
         lease.renew(confirmedAtNanos);
         leads.tend(view);
         return UPKEEP_GAP;
+    }
+
+    /** Holding rows spares a sixth of all writes, but lengthens a restart. So it is only for a disk that cannot keep up otherwise. */
+    private long heldRowBytesOfACopy() {
+        return copies.values().stream().anyMatch(copy -> copy.outbox().hasOverloadedDisk())
+                ? capacity.heldRowBytes() / Math.max(1, copies.size())
+                : 0;
     }
 
     /** Garbage can take an eighth of the machine, and is no reason for a leader's slots to take turns. */
