@@ -159,9 +159,11 @@ final class KeyFile {
     }
 
     private static String adviceOnMissingField(JsonNode day) {
-        return day.path("rollups")
+        String rollups = day.path("rollups")
                 .valueStream()
-                .map(rollup -> " Or read a rollup: --key " + String.join(",", fields(rollup)) + ".")
-                .collect(Collectors.joining("", ". Give a field as FIELD=VALUE, or name its column with --field.", ""));
+                .map(rollup -> "--key " + String.join(",", fields(rollup)))
+                .collect(Collectors.joining(" or "));
+        return ". Give a field as FIELD=VALUE, or name its column with --field."
+                + (rollups.isEmpty() ? "" : " Or read a rollup: " + rollups + ".");
     }
 }
