@@ -1,5 +1,6 @@
 package hushcount.bench;
 
+import hushcount.bench.accuracy.ReplayedBenchmark;
 import hushcount.bench.accuracy.AccuracyBenchmark;
 import hushcount.bench.accuracy.EstimatesBenchmark;
 import hushcount.bench.accuracy.ListingBenchmark;
@@ -42,7 +43,7 @@ import picocli.CommandLine.ScopeType;
             AuditBenchmark.class,
             DayBenchmark.class,
             EstimatesBenchmark.class,
-            ListingBenchmark.class,
+            ListingBenchmark.class, ReplayedBenchmark.class,
             FaultsBenchmark.class,
             FleetBenchmark.class,
             GeneratorBenchmark.class,

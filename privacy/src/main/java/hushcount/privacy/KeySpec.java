@@ -44,7 +44,7 @@ public record KeySpec(List<String> fields, double share, RollupCaps caps, Rollup
     }
 
     /**
-     * Whether it has a {@link Timetable} of its own. Such a rollup has no tallies and no estimate to add refused events back. So it is
+     * Whether it has a {@link Timetable} of its own. Such a rollup has no tallies to add the main key's refusals back. So it is
      * offered every event, whatever the main key's verdict, and loses only what its own caps refuse.
      */
     public boolean standsAlone() {

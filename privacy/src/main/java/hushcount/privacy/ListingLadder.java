@@ -36,8 +36,8 @@ public record ListingLadder(double height) {
     private static final double TOLERANCE = 0.1;
     private static final double RIGHT_SHARE = 0.75;
 
-    /** The standard deviation of a large key's relative error, over the share of events that the caps refuse. */
-    private static final double SPREAD_PER_REFUSED = 0.36;
+    /** The standard deviation of a large key's relative error, over the share of events that the caps refuse, where many listeners loop. */
+ public static final double SPREAD_PER_REFUSED = 0.4;
 
     /** In noise scales: the usual standard deviation of a count at a test, and that of an estimate at any minute. */
     private static final double NOISE_AT_TESTS = 2.5;

@@ -179,7 +179,7 @@ public record Parameters(
     }
 
     /** A rollup that stands alone has no tallies to make estimates from. */
-    public boolean hasEstimates(int keyIndex) {
+    public boolean hasTallies(int keyIndex) {
         return estimation.enabled() && !keys.get(keyIndex).standsAlone();
     }
 

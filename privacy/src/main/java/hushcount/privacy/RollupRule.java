@@ -1,5 +1,6 @@
 package hushcount.privacy;
 
+import java.util.Objects;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -10,8 +11,9 @@ import java.util.TreeMap;
  *
  * @param fromCatalogue those of its fields that the day's catalogue gives, so that events need not have them
  * @param where under some of its fields, the values of which a key must have one
+ * @param kept what a daily rollup's estimates are made from, by rising count; empty if it has none
  */
-public record RollupRule(List<String> fromCatalogue, Map<String, List<String>> where, Publishing publishing) {
+public record RollupRule(List<String> fromCatalogue, Map<String, List<String>> where, Publishing publishing, List<KeptShare> kept) {
     /** That of the main key, and of a rollup that only regroups its events. */
     public static final RollupRule PLAIN = new RollupRule(List.of(), Map.of(), Publishing.MINUTELY);
 
@@ -24,6 +26,17 @@ public record RollupRule(List<String> fromCatalogue, Map<String, List<String>> w
                     "rollups.where needs a value for " + field + ", and none may be empty");
             var _ = KeyCodec.encode(0, values); // Refuses what no key can hold.
         });
+        kept = List.copyOf(Objects.requireNonNullElse(kept, List.of()));
+        Require.that(kept.isEmpty() || publishing == Publishing.DAILY, "kept needs publish = \"daily\"");
+        KeptShare.requireTable(kept);
+    }
+
+    public RollupRule(List<String> fromCatalogue, Map<String, List<String>> where, Publishing publishing) {
+        this(fromCatalogue, where, publishing, List.of());
+    }
+
+    public RollupRule withKept(List<KeptShare> table) {
+        return new RollupRule(fromCatalogue, where, publishing, table);
     }
 
     /** Whether the filter lets a key have this value. */

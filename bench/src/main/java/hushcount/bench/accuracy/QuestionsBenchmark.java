@@ -36,11 +36,11 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /**
- * How well one configuration answers a label's questions on a heavy day. A sample of listeners gives the share of events that the
- * caps keep, pooled over all keys of about the question's size. The product's noise is then drawn for a key of that size.
+ * How well one configuration answers a label's questions on a heavy day. A sample of listeners goes through the product's caps
+ * for a week, and the product's noise is then drawn for keys of each question's size.
  *
- * <p>Bots are not pooled, since their loops lie on a few keys, which lose nearly all. Every farm of them is sampled, and each draw takes
- * the next artist or label with its own bots.
+ * <p>Bots are sampled apart, since their loops lie on a few keys, which lose nearly all. Every farm of them is sampled, and each draw takes
+ * the bots of the next artist or label that has the question's size in the whole audience.
  */
 @Command(
         name = "questions",
@@ -55,8 +55,11 @@ public final class QuestionsBenchmark implements Callable<Integer> {
     /** A farm has twice as many. */
     private static final int BOTS_PER_SAMPLED = 100;
 
-    /** A key with so many events in the sample has a kept share of its own. That of a smaller one would be mostly chance. */
-    private static final int CONVINCING_EVENTS = 20_000;
+    /** With so many events in the sample's week, a key can stand for itself in the whole audience. A smaller one's losses are mostly chance. */
+    private static final int CONVINCING_EVENTS = 700_000;
+
+    /** A giant has over so many events in the week for each listener. */
+    private static final double GIANT_EVENTS = 150;
 
     // The truths of the questions as they were asked. Generated keys of those sizes have more events, and so would hide
     // the noise.
@@ -70,7 +73,7 @@ public final class QuestionsBenchmark implements Callable<Integer> {
     private Path config = Path.of("examples/tidewell.toml");
 
     @Option(names = "--listeners", description = "The size of the sample.")
-    private int listeners = 100_000;
+    private int listeners = 30_000;
 
     @Option(
             names = "--seed",
@@ -82,22 +85,19 @@ public final class QuestionsBenchmark implements Callable<Integer> {
             description = "The most events of one region for the main key's useful share; 0 leaves it out.")
     private double regionEvents = 1e8;
 
+    @Option(names = "--events-per-listener", description = "Another mean shows what a stale table of kept shares does.")
+    private double eventsPerListener = Shape.TIDEWELL_FANS.eventsPerListener();
+
     @Override
     public Integer call() throws IOException {
         Settings settings = SettingsToml.parse(Files.readString(config));
         Parameters parameters = settings.watch().addTo(settings.privacy(), "track");
-        Model model = new Model(Shape.TIDEWELL_FANS, seed);
+        Model model = new Model(Shape.TIDEWELL_FANS.withEventsPerListener(eventsPerListener), seed);
         Calibration calibration = Calibration.of(parameters);
         int everyone = model.shape().listeners();
-        RollupSample sample = new RollupSample(
-                model,
-                DAY,
-                calibration,
-                new SplittableRandom(seed)
-                        .ints(0, everyone)
-                        .filter(listener -> !model.isBot(listener))
-                        .limit(listeners)
-                        .toArray());
+        int[] people = new SplittableRandom(seed).ints(0, everyone).filter(listener -> !model.isBot(listener)).limit(listeners).toArray();
+        List<RollupSample> week = IntStream.range(DAY, DAY + Weeks.DAYS).mapToObj(day -> new RollupSample(model, day, calibration, people)).toList();
+        RollupSample sample = week.getFirst();
         RollupSample bots = new RollupSample(
                 model,
                 DAY,
@@ -120,17 +120,16 @@ public final class QuestionsBenchmark implements Callable<Integer> {
                 .put(
                         "album_saves",
                         new Question(publisher, sample.albums, RELEASE_MINUTE + RollupSample.MINUTES_OF_SAVES - 1, 1)
-                                .about(ALBUM_SAVES, sample.albumSaves))
-                .put(
-                        "artist_week",
-                        new Question(publisher, sample.artists, Tree.MINUTES - 1, 7)
-                                .about(ARTIST_WEEK, artistsOfThatSize(sample, scale), scale, bots.byArtist))
-                .put(
-                        "label_week",
-                        new Question(publisher, sample.labels, Tree.MINUTES - 1, 7)
-                                .about(LABEL_WEEK, labelsOfThatSize(sample, model), scale, bots.byLabel))
-                .put("least_kept_of_large_artists", leastKept(sample.byArtist))
-                .put("least_kept_of_large_labels", leastKept(sample.byLabel));
+                                .about(ALBUM_SAVES, sample.albumSaves));
+        Weeks artists = new Weeks(calibration, publisher, sample.artists, week.stream().map(day -> day.byArtist).toList());
+        Weeks labels = new Weeks(calibration, publisher, sample.labels, week.stream().map(day -> day.byLabel).toList());
+        double giant = GIANT_EVENTS * listeners;
+        figures.put("artist_week", artists.ofSize(ARTIST_WEEK, botsOf(artistsOfThatSize(sample, scale), scale, bots.byArtist)))
+                .put("label_week", labels.ofSize(LABEL_WEEK, botsOf(labelsOfThatSize(sample, model), scale, bots.byLabel)))
+                .put("large_artists", artists.ofLargeKeys(CONVINCING_EVENTS, giant, scale))
+                .put("giant_artists", artists.ofLargeKeys(giant, Double.POSITIVE_INFINITY, scale))
+                .put("large_labels", labels.ofLargeKeys(CONVINCING_EVENTS, giant, scale))
+                .put("giant_labels", labels.ofLargeKeys(giant, Double.POSITIVE_INFINITY, scale));
         if (regionEvents > 0) {
             figures.putAll(mainKey(model, parameters));
         }
@@ -138,12 +137,12 @@ public final class QuestionsBenchmark implements Callable<Integer> {
         return 0;
     }
 
-    /** A sum of so many published values, which are a rollup's keys or its days. */
+    /** A sum of so many published values of a rollup's keys. */
     private record Question(Publisher publisher, int keyIndex, int minute, int values) {
-        /** The relative error against the raw truth that nine draws in ten stay within. The draws go round the keys' kept shares. */
-        double error(double truth, double... kept) {
+        /** The relative error against the raw truth that nine draws in ten stay within. */
+        double error(double truth, double kept) {
             return IntStream.range(0, DRAWS)
-                    .mapToDouble(draw -> kept[draw % kept.length]
+                    .mapToDouble(draw -> kept
                             - 1
                             + IntStream.range(0, values)
                                             .mapToDouble(value -> noise(draw * values + value))
@@ -160,25 +159,7 @@ public final class QuestionsBenchmark implements Callable<Integer> {
         }
 
         Figures about(double truth, Events events) {
-            return about(truth, events, new double[] {events.kept()});
-        }
-
-        Figures about(double truth, Map<Integer, Events> ofPeople, double scale, Map<Integer, Events> ofBots) {
-            return about(truth, Events.sumOf(ofPeople.values().stream()), keptByKey(ofPeople, scale, ofBots));
-        }
-
-        private Figures about(double truth, Events ofPeople, double[] kept) {
-            return new Figures()
-                    .put(
-                            "past_per_key",
-                            ofPeople.pastPerKey().doubleValue() / ofPeople.raw().doubleValue())
-                    .put("keys", kept.length)
-                    .put("kept", DoubleStream.of(kept).sorted().toArray()[kept.length / 2])
-                    .put(
-                            "keys_that_lose_half",
-                            DoubleStream.of(kept).filter(share -> share < 0.5).count())
-                    .put("noise", error(truth, 1))
-                    .put("error", error(truth, kept));
+            return new Figures().put("kept", events.kept()).put("noise", error(truth, 1)).put("error", error(truth, events.kept()));
         }
     }
 
@@ -196,19 +177,14 @@ public final class QuestionsBenchmark implements Callable<Integer> {
         return 1;
     }
 
-    /** The share of each key's raw events that the caps keep, from the people's events and the bots'. */
-    private static double[] keptByKey(Map<Integer, Events> ofPeople, double scale, Map<Integer, Events> ofBots) {
-        double pooled = Events.sumOf(ofPeople.values().stream()).kept();
+    private static List<Weeks.Bots> botsOf(Map<Integer, Events> ofPeople, double scale, Map<Integer, Events> ofBots) {
         return ofPeople.entrySet().stream()
-                .mapToDouble(key -> {
-                    Events people = key.getValue();
+                .map(key -> {
                     Events bots = ofBots.getOrDefault(key.getKey(), new Events());
-                    double raw = scale * people.raw().doubleValue();
-                    double kept = people.raw().sum() >= CONVINCING_EVENTS ? people.kept() : pooled;
-                    return (kept * raw + BOTS_PER_SAMPLED * bots.counted().doubleValue())
-                            / (raw + BOTS_PER_SAMPLED * bots.raw().doubleValue());
+                    double each = BOTS_PER_SAMPLED / (scale * key.getValue().raw().doubleValue());
+                    return new Weeks.Bots(each * bots.raw().doubleValue(), each * bots.counted().doubleValue());
                 })
-                .toArray();
+                .toList();
     }
 
     private static Map<Integer, Events> artistsOfThatSize(RollupSample sample, double scale) {
@@ -230,15 +206,6 @@ public final class QuestionsBenchmark implements Callable<Integer> {
 
     private static boolean isAbout(double size, double wanted) {
         return size > wanted / 1.5 && size < wanted * 1.5;
-    }
-
-    /** Among the keys that a tenth of the listeners play. */
-    private double leastKept(Map<Integer, Events> byKey) {
-        return byKey.values().stream()
-                .filter(key -> key.listeners().sum() > listeners / 10)
-                .mapToDouble(Events::kept)
-                .min()
-                .orElse(1);
     }
 
     /** A third day's, with the rollups and with the whole budget. */

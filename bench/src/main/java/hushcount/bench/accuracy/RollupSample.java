@@ -30,14 +30,10 @@ final class RollupSample {
 
     private static final int LISTENERS_IN_TASK = 50;
 
-    /**
-     * Some events, before and after the caps.
-     *
-     * @param pastPerKey those that no number of points would count, since their listener had played the key too often
-     */
-    record Events(LongAdder listeners, LongAdder raw, LongAdder counted, LongAdder pastPerKey) {
+    /** Some events, before and after the caps. */
+    record Events(LongAdder listeners, LongAdder raw, LongAdder counted) {
         Events() {
-            this(new LongAdder(), new LongAdder(), new LongAdder(), new LongAdder());
+            this(new LongAdder(), new LongAdder(), new LongAdder());
         }
 
         static Events sumOf(Stream<Events> all) {
@@ -45,7 +41,6 @@ final class RollupSample {
             all.forEach(part -> {
                 sum.listeners.add(part.listeners.sum());
                 sum.raw.add(part.raw.sum());
-                sum.pastPerKey.add(part.pastPerKey.sum());
                 sum.counted.add(part.counted.sum());
             });
             return sum;
@@ -79,15 +74,11 @@ final class RollupSample {
     private final Model model;
     private final Discography discography;
     private final Calibration calibration;
-    private final int[] perKey;
     private final Map<Integer, Release> releases;
 
     RollupSample(Model model, int day, Calibration calibration, int[] listeners) {
         this.model = model.onDay(day);
         this.calibration = calibration;
-        perKey = IntStream.range(0, calibration.floors().size())
-                .map(keyIndex -> calibration.parameters().capsOf(keyIndex).perKey())
-                .toArray();
         discography = model.discography().orElseThrow();
         releases = discography.releases(day).stream().collect(Collectors.toMap(Release::album, release -> release));
         artists = rollupWith("artist");
@@ -158,7 +149,6 @@ final class RollupSample {
                 Events events = byKey.computeIfAbsent(key, _ -> new Events());
                 int plays = asked.merge(keyOf(keyIndex, key), 1, Integer::sum);
                 events.listeners.add(plays == 1 ? 1 : 0);
-                events.pastPerKey.add(plays > perKey[keyIndex] ? 1 : 0);
                 events.add(counts(keyIndex, key, event));
             }
         }

@@ -1,5 +1,6 @@
 package hushcount.cli.plan;
 
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNullElse;
 
 import hushcount.cli.api.Failure;
@@ -169,13 +170,18 @@ public final class PlanCommand implements Callable<Integer> {
         }
         Audience audience;
         if (files.isEmpty()) {
+            if (options.catalogue != null) {
+                throw Failure.misuse("--catalogue needs a FILE of events: simulated listeners have their own tracks");
+            }
             Shape habits = describedShape();
             audience = Audience.generated(
                     new GeneratedRollups(new Model(habits, 1), options.keysIn(given)), habits, (int) sampleEvents);
         } else {
             audience = read(given, new EventSample(options.ofRows(given), (int) sampleEvents, new RefusalSamples("")));
+            options.catalogueWarning().ifPresent(Progress::note);
         }
-        ProposalReport report = new ProposalReport(Proposal.search(audience, given, options.questions), audience);
+        Proposal proposal = options.measureOnly ? Proposal.measure(audience, given, options.questions) : Proposal.search(audience, given, options.questions, settings.watch().share());
+        ProposalReport report = new ProposalReport(proposal, audience, options.measureOnly);
         System.out.println(json ? Json.MAPPER.writeValueAsString(report.json()) : report.text());
         if (!files.isEmpty()) {
             (json ? System.err : System.out).println(Report.NOT_PRIVATE);
@@ -214,8 +220,7 @@ public final class PlanCommand implements Callable<Integer> {
     }
 
     private void requireNoInput(@Nullable Path output) throws IOException {
-        for (Path file : files) {
-            if (output != null && Files.exists(output) && Files.exists(file) && Files.isSameFile(output, file)) {
+        for (Path file : Stream.concat(files.stream(), Stream.ofNullable(asked == null ? null : asked.catalogue)).toList()) { if (output != null && Files.exists(output) && Files.exists(file) && Files.isSameFile(output, file)) {
                 throw new Failure(output + " is an input file, and would be overwritten");
             }
         }

@@ -1,5 +1,8 @@
 package hushcount.cli.plan;
 
+import hushcount.privacy.Rise;
+import hushcount.privacy.ListingLadder;
+import java.util.SplittableRandom;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.TallyRule;
@@ -28,6 +31,8 @@ final class Projection {
 
     /** With this many counted events in the sample, half of a key's difference from its group is taken as real. */
     private static final double CONVINCING_EVENTS = 1000;
+
+    
 
     /** With fewer sampled listeners than this, chance may have made a key look several times its size. */
     private static final int FIRM_LISTENERS = 8;
@@ -95,6 +100,11 @@ final class Projection {
             double listeners = key.listeners(trials.size())[LAST];
             double shrink = (listeners - scale + 1) / listeners;
             scores.forEach(score -> score.add(key, shrink, key.weight() / chance / shrink));
+            double others = listeners / scale - 1;
+            if (others > 1) {
+                double doubted = shrink * (1 - Math.sqrt((1 - 1 / scale) / others));
+                scores.forEach(score -> score.addCautious(key, doubted, key.weight() / chance / doubted));
+            }
             if (scale == 1 || listeners >= FIRM_LISTENERS * scale) {
                 scores.forEach(score -> score.addFirm(key, key.weight() / chance));
             }
@@ -105,21 +115,36 @@ final class Projection {
     private long[][][] tallies(int trial) {
         long[][][] tallies = new long[trials.get(trial).tiers()][raw.length + 1][];
         for (int tier = 0; tier < tallies.length; tier++) {
-            long[] everyones = trials.get(trial).tally(0, raw.length, tier, scale);
             long[] allEvents = eventsOfTier(tier, simulation.raw(), simulation.counted(trial));
+            long[] everyones = trials.get(trial).tally(0, raw.length, tier, scale);
             tallies[tier][raw.length] = everyones;
             for (int group = 0; group < raw.length; group++) {
                 long[] own = trials.get(trial).tally(group, group + 1, tier, scale);
                 long[] groupEvents = eventsOfTier(tier, raw[group], counted[trial][group]);
-                double trust = trust((double) own[LAST]);
-                Arrays.setAll(own, minute -> {
-                    double expected = (double) groupEvents[minute] * everyones[minute] / Math.max(1, allEvents[minute]);
-                    return Math.round(trust * own[minute] + (1 - trust) * expected);
-                });
-                tallies[tier][group] = own;
+                long[] drawn = new long[MINUTES];
+                int first = 0;
+                for (int end : periodEnds(trials.get(trial))) {
+                    double trust = trust(since(own, first, end - 1));
+                    for (int minute = first; minute < end; minute++) {
+                        double expected = since(groupEvents, first, minute) * since(everyones, first, minute) / Math.max(1, since(allEvents, first, minute));
+                        drawn[minute] = (first == 0 ? 0 : drawn[first - 1]) + Math.round(trust * since(own, first, minute) + (1 - trust) * expected);
+                    }
+                    first = end;
+                }
+                tallies[tier][group] = drawn;
             }
         }
         return tallies;
+    }
+
+    /** Risen caps sample more sparsely, so each period between rises has a rate of its own. */
+    private static int[] periodEnds(Trial trial) {
+        return IntStream.concat(trial.plan().calibration().rises().stream().mapToInt(Rise::minute), IntStream.of(MINUTES)).toArray();
+    }
+
+    /** What a running total gained from the start of one minute to the end of another. */
+    private static double since(long[] total, int first, int last) {
+        return (double) (total[last] - (first == 0 ? 0 : total[first - 1]));
     }
 
     private static long[] eventsOfTier(int tier, long[] all, long[] kept) {
@@ -143,7 +168,8 @@ final class Projection {
         private final UsefulShare counts = new UsefulShare(UsefulShare.QUICK_STEP);
         private final UsefulShare firmEstimates = new UsefulShare(UsefulShare.QUICK_STEP);
         private final UsefulShare firmCounts = new UsefulShare(UsefulShare.QUICK_STEP);
-        private final long[] keyRaw = new long[MINUTES];
+        private final UsefulShare cautiousEstimates = new UsefulShare(UsefulShare.QUICK_STEP);
+ private final long[] keyRaw = new long[MINUTES];
         private final long[] keyCounted = new long[MINUTES];
         private double listed;
         private double listedRaw;
@@ -157,9 +183,10 @@ final class Projection {
                     (first, end, tier, _) -> tallies.get(trial)[tier][end - first == 1 ? first : raw.length].clone());
         }
 
-        void add(KeyDay key, double shrink, double weight) {
+        /** Publishes the key as it is projected, and returns the minute from which it is listed. */
+        private int publish(KeyDay key, double shrink) {
             if (!releases.mayList(key.key(), Math.round((double) key.total() * shrink))) {
-                return;
+                return MINUTES;
             }
             int group = key.group();
             double shareOfGroup = (double) key.total() / raw[group][LAST];
@@ -171,7 +198,28 @@ final class Projection {
                     key.counted(trial),
                     shrink * (1 - trust) * shareOfGroup,
                     counted[trial][group]);
-            int first = releases.publish(key.key(), keyCounted);
+            return releases.publish(key.key(), keyCounted);
+        }
+
+        /**
+         * Takes a key to be a standard deviation smaller than the sample says. Its raw count is also moved by as much as keys differ in
+         * what the caps take, which drawing it towards its group has taken out.
+         */
+        void addCautious(KeyDay key, double shrink, double weight) {
+            int first = publish(key, shrink);
+            if (first < MINUTES) {
+                int group = key.group();
+                double lean = new SplittableRandom(key.key()).nextGaussian() * ListingLadder.SPREAD_PER_REFUSED;
+                for (int minute = first; minute < MINUTES; minute++) {
+                    double refused = 1 - (double) counted[trial][group][minute] / Math.max(1, raw[group][minute]);
+                    keyRaw[minute] = Math.round(keyRaw[minute] * Math.max(0, 1 + lean * refused));
+                }
+                cautiousEstimates.add(keyRaw, weight, first, releases.estimates(group, first, UsefulShare.QUICK_STEP));
+            }
+        }
+
+        void add(KeyDay key, double shrink, double weight) {
+            int first = publish(key, shrink);
             if (first < MINUTES) {
                 long[] estimated = releases.estimates(key.group(), first, UsefulShare.QUICK_STEP);
                 counts.add(keyRaw, weight, first, releases.counts());
@@ -204,6 +252,7 @@ final class Projection {
             counts.merge(other.counts);
             firmEstimates.merge(other.firmEstimates);
             firmCounts.merge(other.firmCounts);
+ cautiousEstimates.merge(other.cautiousEstimates);
             listed += other.listed;
             listedRaw += other.listedRaw;
             listedEstimates += other.listedEstimates;
@@ -216,7 +265,7 @@ final class Projection {
                     trials.get(trial).plan().calibration(),
                     eventsByHour,
                     listedRaw == 0 ? 0 : listedEstimates / listedRaw - 1,
-                    ShareRange.between(estimates.of(simulation), firmEstimates.of(simulation)),
+                    ShareRange.between(estimates.of(simulation), Math.max(firmEstimates.of(simulation), cautiousEstimates.of(simulation))),
                     ShareRange.between(counts.of(simulation), firmCounts.of(simulation)));
         }
     }

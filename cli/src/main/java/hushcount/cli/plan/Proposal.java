@@ -1,5 +1,8 @@
 package hushcount.cli.plan;
 
+import hushcount.privacy.KeptShare;
+import hushcount.privacy.Publishing;
+import java.util.Optional;
 import hushcount.cli.api.Failure;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Calibration;
@@ -30,20 +33,22 @@ record Proposal(Parameters given, Parameters parameters, List<RollupForecast> cu
     private static final double LEAST_SHARE = 0.001;
     private static final List<Double> STEPS = List.of(0.5, 1.0, 2.0);
 
-    /** @param audience whose groups are the questions' rollups */
-    static Proposal search(Audience audience, Parameters given, List<Question> questions) {
-        List<Search> searches = IntStream.range(0, questions.size())
-                .mapToObj(group -> new Search(audience, given, group, questions.get(group)))
-                .toList();
+    /**
+     * Searches for the shares and caps.
+     *
+     * @param audience whose groups are the questions' rollups
+     * @param watchShare what the watch list takes from the main key on a day with new releases
+     */
+    static Proposal search(Audience audience, Parameters given, List<Question> questions, double watchShare) {
+        List<Search> searches = start(audience, given, questions);
         double budget = MOST_FOR_QUESTIONS
-                * (given.keys().getFirst().share()
+                * (given.keys().getFirst().share() - watchShare
                         + searches.stream()
                                 .mapToDouble(search -> search.current.rollup().share())
                                 .sum());
         Map<Search, RollupForecast> chosen = new HashMap<>();
         searches.forEach(search -> chosen.put(search, search.cheapestWithin(budget)));
         double left = budget - LEAST_SHARE * searches.size();
-        List<KeySpec> rollups = new ArrayList<>(given.rollups());
         for (Search search : searches.stream()
                 .sorted(Comparator.comparingDouble(
                         one -> Objects.requireNonNull(chosen.get(one)).shareNeeded()))
@@ -55,14 +60,31 @@ record Proposal(Parameters given, Parameters parameters, List<RollupForecast> cu
                     : search.closestAt(Math.min(left, search.current.rollup().share()));
             left -= best.rollup().share();
             chosen.put(search, best);
-            rollups.set(search.keyIndex - 1, best.rollup());
+        }
+        return of(given, searches, searches.stream().map(chosen::get).toList());
+    }
+
+    /** The given shares and caps, with new tables of what they keep. */
+    static Proposal measure(Audience audience, Parameters given, List<Question> questions) {
+        List<Search> searches = start(audience, given, questions);
+        return of(given, searches, searches.stream().map(search -> search.current).toList());
+    }
+
+    private static List<Search> start(Audience audience, Parameters given, List<Question> questions) {
+        return IntStream.range(0, questions.size()).mapToObj(group -> new Search(audience, given, group, questions.get(group))).toList();
+    }
+
+    private static Proposal of(Parameters given, List<Search> searches, List<RollupForecast> chosen) {
+        List<KeySpec> rollups = new ArrayList<>(given.rollups());
+        for (int question = 0; question < searches.size(); question++) {
+            Search search = searches.get(question);
+            rollups.set(search.keyIndex - 1, search.withKeptShares(chosen.get(question)));
         }
         return new Proposal(
                 given,
                 given.tryRollups(rollups)
                         .orElseThrow(() -> new Failure("the rollups leave no budget for the main key")),
-                searches.stream().map(search -> search.current).toList(),
-                searches.stream().map(chosen::get).toList());
+                searches.stream().map(search -> search.current).toList(), chosen);
     }
 
     /** Climbs from one rollup's given caps, by doubling and halving them. */
@@ -113,29 +135,40 @@ record Proposal(Parameters given, Parameters parameters, List<RollupForecast> cu
                                     repeats)));
         }
 
+        /** A table that the settings came with was measured under other caps, so it never stays. */
+        KeySpec withKeptShares(RollupForecast chosen) {
+            KeySpec rollup = chosen.rollup();
+            List<KeptShare> table = chosen.estimated() ? shares.tableUnder(dayUnder(rollup.caps()).orElseThrow(), chosen.dailyNoise()) : List.of();
+            return new KeySpec(rollup.fields(), rollup.share(), rollup.caps(), rollup.rule().withKept(table));
+        }
+
+        /** Empty if the budget is too small for these caps. */
+        private Optional<Calibration> dayUnder(RollupCaps caps) {
+            KeySpec rollup = given.keys().get(keyIndex);
+            List<KeySpec> rollups = new ArrayList<>(given.rollups());
+            rollups.set(keyIndex - 1, new KeySpec(rollup.fields(), rollup.share(), caps, rollup.rule()));
+            return given.tryRollups(rollups).map(Calibration::of);
+        }
+
         /** False if all have been tried. */
         private boolean attempt(Stream<RollupCaps> candidates) {
-            KeySpec rollup = given.keys().get(keyIndex);
             List<Calibration> settings = candidates
                     .distinct()
                     .filter(caps -> !tried.containsKey(caps))
-                    .flatMap(caps -> {
-                        List<KeySpec> rollups = new ArrayList<>(given.rollups());
-                        rollups.set(keyIndex - 1, new KeySpec(rollup.fields(), rollup.share(), caps, rollup.rule()));
-                        return given.tryRollups(rollups).stream();
-                    })
-                    .map(Calibration::of)
+                    .flatMap(caps -> dayUnder(caps).stream())
                     .toList();
             if (settings.isEmpty()) {
                 return false;
             }
-            double[] kept = settings.parallelStream().mapToDouble(shares::under).toArray();
-            for (int setting = 0; setting < kept.length; setting++) {
+            List<KeyPool.Kept> measured = settings.parallelStream().map(shares::under).toList();
+            boolean estimated = given.estimation().enabled() && given.keys().get(keyIndex).rule().publishing() == Publishing.DAILY;
+            for (int setting = 0; setting < measured.size(); setting++) {
                 Calibration day = settings.get(setting);
                 KeySpec changed = day.parameters().keys().get(keyIndex);
                 double noise =
                         day.stddev(keyIndex, Minutes.PER_DAY - 1) / Math.sqrt(question.days()) / question.events();
-                tried.put(changed.caps(), new RollupForecast(question, changed, kept[setting], noise));
+                KeyPool.Kept kept = measured.get(setting);
+ tried.put(changed.caps(), new RollupForecast(question, changed, kept.share(), noise, kept.stddev(), estimated));
             }
             return true;
         }

@@ -1,5 +1,8 @@
 package hushcount.cli.plan;
 
+import java.util.Optional;
+import hushcount.privacy.KeptShare;
+import hushcount.privacy.Parameters;
 import hushcount.cli.api.Table;
 import hushcount.cli.send.Totals;
 import java.util.ArrayList;
@@ -10,7 +13,7 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /** A proposal in words, and as JSON. */
-record ProposalReport(Proposal proposal, Audience audience) {
+record ProposalReport(Proposal proposal, Audience audience, boolean measureOnly) {
     private static final int ENOUGH_LISTENERS = 20_000;
 
     String text() {
@@ -20,8 +23,11 @@ record ProposalReport(Proposal proposal, Audience audience) {
         for (int question = 0; question < proposal.current().size(); question++) {
             RollupForecast proposed = proposal.proposed().get(question);
             addTo(table, "current", proposal.current().get(question));
-            addTo(table, "proposed", proposed);
-            if (!proposed.answers()) {
+            if (!measureOnly) {
+                addTo(table, "proposed", proposed);
+            }
+            aboutLargestKey(proposed.question()).ifPresent(findings::add);
+            if (!measureOnly && !proposed.answers()) {
                 findings.add(
                         "No caps that were tried bring %s within %s on a share that the main key can spare. The proposed ones come closest."
                                 .formatted(
@@ -35,7 +41,7 @@ record ProposalReport(Proposal proposal, Audience audience) {
                 Report.percent(mainShare()),
                 Math.sqrt(proposal.given().keys().getFirst().share() / mainShare())));
         findings.add(
-                "The error is against the raw truth, in nine draws of ten, for a key that loses to the caps what keys of its size do together.");
+                "The error is against the raw truth, for nine such keys in ten. It is that of the estimate where a rollup has one, and else of the count.");
         if (audience.scale() > 1 && audience.sample().listeners() < ENOUGH_LISTENERS) {
             findings.add(
                     "Only %s listeners were sampled, which may miss rare heavy ones, such as bots. Confirm it with a larger --sample."
@@ -43,6 +49,25 @@ record ProposalReport(Proposal proposal, Audience audience) {
         }
         return "For %s listeners, judged from %s.%n%n%s%n%n%s"
                 .formatted(Totals.grouped(audience.listeners()), audience.origin(), table, String.join("\n", findings));
+    }
+
+    /** Caps that suit a small key can take most of a large one's events. */
+    private Optional<String> aboutLargestKey(Question question) {
+        Parameters proposed = proposal.parameters();
+        List<KeptShare> table = proposed.keys().get(question.keyIndexIn(proposed)).rule().kept();
+        if (table.isEmpty()) {
+            return Optional.empty();
+        }
+        KeptShare largest = table.getLast();
+        double events = (double) largest.count() / largest.share();
+        if (2 * events < question.events()) {
+            return Optional.of(("The largest %s has about %s events a day, and keys of over twice that would have no estimate."
+                    + " If these are only some of your listeners, give their full number with --listeners.")
+                    .formatted(question.name(), Totals.grouped(Advice.rounded(events))));
+        }
+        return Optional.of("The largest %s keeps only %s of its events, so its estimate is rougher. Ask about its size if it matters more."
+                .formatted(question.name(), Report.percent(largest.share())))
+                .filter(_ -> largest.share() < 0.5);
     }
 
     private static void addTo(Table table, String settings, RollupForecast forecast) {

@@ -22,7 +22,7 @@ import picocli.CommandLine.TypeConversionException;
  */
 record Question(List<String> fields, double events, int days, double within) {
     static final class Converter implements ITypeConverter<Question> {
-        private static final Pattern FORM = Pattern.compile("([^:]+):([^:]+):([1-9][0-9]{0,2})d:([1-9][0-9]?)%");
+        private static final Pattern FORM = Pattern.compile("([^:]+):([^:]+):([1-9][0-9]{0,2})d:([1-9][0-9]?(?:\\.[0-9]+)?)%");
 
         @Override
         public Question convert(String text) {
@@ -35,7 +35,7 @@ record Question(List<String> fields, double events, int days, double within) {
                     List.of(parts.group(1).split(",", -1)),
                     new Amounts.Quantity().convert(parts.group(2)),
                     Integer.parseInt(parts.group(3)),
-                    Integer.parseInt(parts.group(4)) / 100.0);
+                    Double.parseDouble(parts.group(4)) / 100);
         }
     }
 

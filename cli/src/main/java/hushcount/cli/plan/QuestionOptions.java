@@ -1,5 +1,6 @@
 package hushcount.cli.plan;
 
+import hushcount.cli.send.FileSource;
 import hushcount.cli.api.Failure;
 import hushcount.cli.send.Row;
 import hushcount.privacy.KeySpec;
@@ -24,6 +25,8 @@ import picocli.CommandLine.Option;
 
 /** The questions that {@code plan} is asked, and the keys that real events have in their rollups. */
 final class QuestionOptions {
+ private static final double MOST_UNCATALOGUED = 0.02;
+
     @Option(
             names = "--ask",
             required = true,
@@ -39,6 +42,12 @@ final class QuestionOptions {
             description = "With FILE, the catalogue that the rollups' fields come from.")
     @Nullable
     Path catalogue;
+
+    @Option(names = "--measure-only", description = "Keep the shares and caps, and only measure anew what they keep.")
+    boolean measureOnly;
+
+ private long events;
+ private long uncatalogued;
 
     RollupKeys keysIn(Parameters given) {
         List<KeySpec> rollups = questions.stream()
@@ -61,6 +70,11 @@ final class QuestionOptions {
         Catalogue credits = catalogue == null
                 ? Catalogue.EMPTY
                 : read(catalogue, given.keys().getFirst().fields());
+        keys.rollups().stream().flatMap(rollup -> rollup.rule().fromCatalogue().stream())
+                .filter(column -> !credits.columns().contains(column))
+                .findFirst().ifPresent(column -> {
+                    throw new Failure(catalogue + " has no column " + column + ", which a rollup needs");
+                });
         List<String> fields = given.fields();
         return row -> {
             UnaryOperator<String> own =
@@ -69,10 +83,19 @@ final class QuestionOptions {
                     .<UnaryOperator<String>>map(
                             record -> field -> credits.columns().contains(field) ? record.get(field) : own.apply(field))
                     .toList();
-            LongStream.Builder found = LongStream.builder();
+            events++;
+ uncatalogued += catalogue != null && records.isEmpty() ? 1 : 0;
+ LongStream.Builder found = LongStream.builder();
             keys.forEach(records.isEmpty() ? List.of(own) : records, found);
             return found.build().toArray();
         };
+    }
+
+    /** Once the rows have been read. Events that count in no rollup make their listeners look lighter than they are. */
+    Optional<String> catalogueWarning() {
+        double share = (double) uncatalogued / Math.max(1, events);
+        return Optional.of("The catalogue lacks the tracks of %s of the events. With a fuller one, these caps would be too small.".formatted(Report.percent(share)))
+                .filter(_ -> share > MOST_UNCATALOGUED);
     }
 
     /** As a cluster would store it. The file stays mapped after it is deleted. */
@@ -82,7 +105,7 @@ final class QuestionOptions {
                 .toList();
         Path file = Files.createTempFile("hushcount-", ".catalogue");
         try {
-            try (InputStream in = Files.newInputStream(source);
+            try (InputStream in = new FileSource(source).open();
                     CatalogueWriter writer = new CatalogueWriter(file, mainKey.getFirst())) {
                 new CatalogueInput(mainKey.getFirst(), details, Map.of(), Map.of(), null, false)
                         .copy(in, writer)

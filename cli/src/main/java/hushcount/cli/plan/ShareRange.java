@@ -12,7 +12,7 @@ record ShareRange(double low, double high) {
 
     /**
      * @param projected with each key drawn towards its group, which errs high
-     * @param firm of only the keys that the sample shows well, each with its own course, which errs low
+     * @param firm of only the keys that the sample shows well, each with its own course or taken cautiously, which errs low
      */
     static ShareRange between(double projected, double firm) {
         return new ShareRange(

@@ -18,7 +18,7 @@ public final class UsefulShare {
     }
 
     /** Scores one minute in so many, from the day's last back. */
-    UsefulShare(int step) {
+    public UsefulShare(int step) {
         this.step = step;
     }
 

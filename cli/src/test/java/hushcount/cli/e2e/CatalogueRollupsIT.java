@@ -40,7 +40,7 @@ class CatalogueRollupsIT {
             rollups = [
               { key = ["track"], share = 0.1 },
               { key = ["artist", "region"], from_catalogue = true, share = 0.1, points = 100, per_key = 8 },
-              { key = ["artist"], from_catalogue = true, publish = "daily", share = 0.1, points = 100, per_key = 4 },
+              { key = ["artist"], from_catalogue = true, publish = "daily", share = 0.1, points = 100, per_key = 4, kept_under = { points = 100, per_key = 4 }, kept = [{ count = 500, share = 0.8, stddev = 0.04 }] },
               { key = ["label"], from_catalogue = true, publish = "daily", share = 0.1, points = 100, per_key = 8 },
               { key = ["album"], from_catalogue = true, where = { type = "save" }, publish = "hourly", share = 0.1, points = 9, per_key = 3 },
             ]
@@ -192,6 +192,19 @@ class CatalogueRollupsIT {
         assertThat(rows(top, "artist_id")).containsExactly("a1 480", "b1 120", "b2 120");
         assertThat(cli.run("get", "label=Harbour", "--since", "1d").ok()).contains("600");
         assertThat(analyst.read("/v1/counts?artist=Bo").body()).contains("artist_id=b1", "artist_id=b2");
+    }
+
+    @Test
+    void aDailyRollupWithKeptSharesHasEstimatesInEveryRead() {
+        JsonNode ranked = analyst.read("/v1/top?key=artist").require().required("rows").required(0);
+        JsonNode period = cli.run("get", "artist=Ada", "--since", "1d", "--format", "json").json();
+
+        assertThat(Stream.of("count", "estimate_low", "estimate", "estimate_high", "refused_percent").map(column -> ranked.required(column).asInt()))
+                .containsExactly(480, 546, 600, 665, 20);
+        assertThat(period.findValue("change_estimate").asInt()).isEqualTo(600);
+        assertThat(analyst.read("/v1/counts?artist=Ada").require().required("estimate").asInt()).isEqualTo(600);
+        assertThat(analyst.read("/v1/releases/2026-03-06T23:59:00Z/counts?key=artist").text()).contains("\"estimate\":600");
+        assertThat(analyst.read("/v1/counts?label=Harbour").require().required("estimate").isNull()).isTrue();
     }
 
     @Test

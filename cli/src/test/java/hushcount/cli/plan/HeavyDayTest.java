@@ -1,5 +1,9 @@
 package hushcount.cli.plan;
 
+import hushcount.privacy.Caps;
+import hushcount.privacy.Repeats;
+import hushcount.privacy.Rise;
+import hushcount.privacy.CapChooser;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
@@ -36,6 +40,27 @@ class HeavyDayTest {
         assertThat(projected.ofEstimates().isTooWideToTell()).isFalse();
         // The margin that an ordinary day is held to.
         assertThat(projected.forecast().usefulShare()).isCloseTo(whole.usefulShare(), withinPercentage(20));
+    }
+
+    @Test
+    void aSampleTellsTheShareOfAHeavyAudienceWhoseCapsFit() {
+        Shape shape = Shape.TIDEWELL.withListeners(6000).withRegions(1);
+        List<Parameters> fitting = List.of(Parameters.DEFAULT.withEpsilon(200).withCaps(new Caps(17_000, 78, 0, Repeats.EXACT)));
+        Outlook projected = Projection.of(Audience.generated(shape, 400_000), fitting).getFirst();
+
+        assertWithinRanges(Forecast.of(Audience.generated(shape, Integer.MAX_VALUE).sample(), 1, fitting, 1).getFirst(), projected);
+        assertThat(projected.ofEstimates().isTooWideToTell()).isFalse();
+    }
+
+    /** The caps of the first minutes make up much of each tally, and once gave regions the wrong refused share all day. */
+    @Test
+    void aFirstDayWhoseCapsRiseInMinutesIsForecastLikeADayThatStartsWithThem() {
+        Audience audience = Audience.generated(Shape.TIDEWELL.withRegions(12), 2_000_000);
+        Outlook first = Projection.of(audience, List.of(CapChooser.firstDay(Parameters.DEFAULT))).getFirst();
+        List<Rise> rises = first.calibration().rises();
+        Outlook risen = Projection.of(audience, List.of(first.parameters().risen(rises.getLast().factor()))).getFirst();
+
+        assertThat(first.forecast().usefulShare()).isCloseTo(risen.forecast().usefulShare(), withinPercentage(10));
     }
 
     private static Forecast whole(Shape shape, double epsilon) {

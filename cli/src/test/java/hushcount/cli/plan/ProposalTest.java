@@ -1,5 +1,7 @@
 package hushcount.cli.plan;
 
+import hushcount.privacy.KeptShare;
+import hushcount.server.settings.Settings;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -49,7 +51,7 @@ class ProposalTest {
             }
             sample.add(row);
         }
-        return Proposal.search(sample.busiestDay(null), GIVEN, options.questions);
+        return Proposal.search(sample.busiestDay(null), GIVEN, options.questions, 0);
     }
 
     @Test
@@ -83,6 +85,16 @@ class ProposalTest {
 
         assertThat(proposed).extracting(RollupForecast::answers).containsExactly(false, true);
         assertThat(proposed.getFirst().rollup().share()).isEqualTo(0.1);
+    }
+
+    @Test
+    void theProposedSettingsSayWhatTheirCapsKeepAndCanBeReadBack() throws IOException {
+        Parameters proposed = ask("artist:8k:4d:1%").parameters();
+        Settings usual = Settings.DEFAULT;
+        String written = SettingsToml.format(new Settings(proposed, usual.lateness(), usual.earliness(), 0, null, usual.watch()));
+
+        assertThat(proposed.keys().get(1).rule().kept()).endsWith(new KeptShare(8000, 1, 0));
+        assertThat(SettingsToml.parse(written).privacy()).isEqualTo(proposed);
     }
 
     @Test

@@ -1,5 +1,7 @@
 package hushcount.server.settings;
 
+import hushcount.privacy.KeptShare;
+import java.util.Objects;
 import static java.util.Objects.requireNonNullElse;
 
 import hushcount.formats.Json;
@@ -42,10 +44,33 @@ final class RollupToml {
                 table.isOn("from_catalogue") ? columnsAmong(fields, mainKey) : List.of(), where, publishing);
         RollupCaps caps = caps(table, publishing, mainRepeats);
         try {
-            return new KeySpec(fields, share, caps, rule);
+            return new KeySpec(fields, share, caps, rule.withKept(kept(table, caps)));
         } catch (IllegalArgumentException e) {
             throw new IllegalArgumentException("rollups: " + e.getMessage(), e);
         }
+    }
+
+    /** The table names the caps that it was measured under, so that whoever changes them cannot leave it behind. */
+    private static List<KeptShare> kept(TomlTable table, RollupCaps caps) {
+        List<KeptShare> kept = table.tables("kept").stream().map(RollupToml::keptShare).toList();
+        TomlTable under = table.table("kept_under");
+        if (!kept.isEmpty()
+                && !(Objects.equals(under.positiveInteger("points", Caps.MAX_POINTS), caps.points())
+                        && Objects.equals(under.positiveInteger("per_key", Caps.MAX_PER_KEY), caps.perKey()))) {
+            throw new IllegalArgumentException("kept holds only for the points and per_key in kept_under, and the rollup has others."
+                    + " Remove both settings, and let 'hushcount plan --ask' measure them again");
+        }
+        return kept;
+    }
+
+    private static KeptShare keptShare(TomlTable row) {
+        Double count = row.number("count");
+        Double share = row.number("share");
+        Double stddev = row.number("stddev");
+        if (count == null || share == null || stddev == null) {
+            throw new IllegalArgumentException("each row of kept needs a count, a share and a stddev");
+        }
+        return new KeptShare(Math.round(count), share, stddev);
     }
 
     /** A stored catalogue has no column of the name of a main key's field. */
@@ -93,6 +118,12 @@ final class RollupToml {
         SettingsToml.addIfGiven(lines, "per_key", own.perKey());
         if (own.repeats() != null) {
             lines.add("repeats = " + SettingsToml.quoted(own.repeats()));
+        }
+        if (!rule.kept().isEmpty()) {
+            lines.add("kept_under = { points = " + own.points() + ", per_key = " + own.perKey() + " }");
+            lines.add("kept = [");
+            rule.kept().forEach(row -> lines.add("  { count = " + row.count() + ", share = " + row.share() + ", stddev = " + row.stddev() + " },"));
+            lines.add("]");
         }
         return lines;
     }

@@ -50,7 +50,7 @@ public final class SettingsToml {
             "retention.days",
             "store.url",
             "store.local_days",
-            "cluster.cell_size");
+            "cluster.cell_size", "rollups.kept", "rollups.kept.count", "rollups.kept.share", "rollups.kept.stddev", "rollups.kept_under", "rollups.kept_under.points", "rollups.kept_under.per_key");
 
     private SettingsToml() {}
 

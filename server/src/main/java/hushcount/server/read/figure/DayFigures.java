@@ -1,5 +1,7 @@
 package hushcount.server.read.figure;
 
+import hushcount.privacy.KeptShare;
+import hushcount.privacy.estimate.DailyEstimator;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Interval;
 import hushcount.privacy.KeyCodec;
@@ -58,7 +60,7 @@ public final class DayFigures {
         Map<Group, Group> distinct = new LinkedHashMap<>();
         groups = keys.stream()
                 .filter(_ -> parameters.estimation().enabled())
-                .<@Nullable Group>map(key -> !parameters.hasEstimates(KeyCodec.keyIndex(key, 0))
+                .<@Nullable Group>map(key -> !parameters.hasTallies(KeyCodec.keyIndex(key, 0))
                         ? null
                         : distinct.computeIfAbsent(
                                 new Group(
@@ -103,25 +105,24 @@ public final class DayFigures {
     }
 
     public Figure total(int key, int minute, Waypoints waypoints, long count) {
-        return new Figure(
-                Interval.ofRow(count, stddev(key, minute, minute)),
-                estimate(key, estimator -> estimator.total(minute - midnight, waypoints, count)));
+        return figure(key, Interval.ofRow(count, stddev(key, minute, minute)), estimator -> estimator.total(minute - midnight, waypoints, count));
     }
 
     public Figure change(int key, int since, int minute, long before, Waypoints waypoints, long count) {
-        return new Figure(
-                Interval.ofChange(count - before, stddev(key, since, minute)),
-                estimate(
-                        key,
-                        estimator -> estimator.change(since - midnight, minute - midnight, before, waypoints, count)));
+        return figure(key, Interval.ofChange(count - before, stddev(key, since, minute)), estimator -> estimator.change(since - midnight, minute - midnight, before, waypoints, count));
     }
 
-    private @Nullable Estimate estimate(int key, Function<Estimator, Estimate> question) {
-        Group group = groups.isEmpty() ? null : groups.get(key);
-        return group == null
-                ? null
-                : estimators.estimate(
-                        group, estimator -> question.apply(estimator.atPrice(prices.stepOf(keys.get(key)))));
+    private Figure figure(int key, Interval published, Function<Estimator, Estimate> question) {
+        if (groups.isEmpty()) {
+            return new Figure(published, null);
+        }
+        Group group = groups.get(key);
+        if (group == null) {
+            List<KeptShare> kept = release.parameters().keys().get(KeyCodec.keyIndex(keys.get(key), 0)).rule().kept();
+            return new Figure(published, kept.isEmpty() ? null : DailyEstimator.of(kept, published));
+        }
+        return new Figure(published, estimators.estimate(
+                        group, estimator -> question.apply(estimator.atPrice(prices.stepOf(keys.get(key))))));
     }
 
     /** Of a running total if the minutes are the same. Many keys share it, and it takes longer than all else. */

@@ -1,0 +1,89 @@
+package hushcount.cli.plan;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import hushcount.privacy.KeptShare;
+import hushcount.privacy.KeySpec;
+import hushcount.server.settings.SettingsToml;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
+
+/** The files that {@code plan --ask} reads and writes. Each listener plays one track eight times. */
+class AskTest {
+    private static final String CATALOGUE = "track,artist\nt,Ada\n";
+
+    @TempDir
+    Path work;
+
+    private Path catalogue;
+
+    @BeforeEach
+    void writeCatalogue() throws IOException {
+        catalogue = Files.writeString(work.resolve("tracks.csv"), CATALOGUE);
+    }
+
+    /** Returns the rollup as it was written. */
+    private KeySpec ask(int listeners, String output, String... options) throws IOException {
+        Path events = Files.write(work.resolve("day.csv"), Stream.concat(
+                Stream.of("user,track,region,time"),
+                IntStream.range(0, 8 * listeners).mapToObj(event -> "u" + event / 8 + ",t,US,2026-03-06T05:00:00Z")).toList());
+        Path config = Files.writeString(work.resolve("old.toml"), """
+                watch.share = 0.5
+                rollups = [{ key = ["artist"], from_catalogue = true, publish = "daily", share = 0.1, points = 32, per_key = 4 }]
+                """);
+        PlanCommand command = new PlanCommand();
+        new CommandLine(command).parseArgs(Stream.concat(
+                Stream.of(events.toString(), "--config=" + config, "--catalogue=" + catalogue, "--write-config=" + work.resolve(output)),
+                Stream.of(options)).toArray(String[]::new));
+        assertThat(command.call()).isZero();
+        return SettingsToml.parse(Files.readString(work.resolve(output))).privacy().keys().getLast();
+    }
+
+    @Test
+    void measuringLeavesTheShareAndTheCapsAndReadsACompressedCatalogue() throws IOException {
+        try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(catalogue))) {
+            out.write(CATALOGUE.getBytes(UTF_8));
+        }
+
+        KeySpec rollup = ask(200, "new.toml", "--ask=artist:1600:7d:7.5%", "--measure-only");
+
+        assertThat(rollup.share()).isEqualTo(0.1);
+        assertThat(rollup.caps().perKey()).isEqualTo(4);
+        assertThat(rollup.rule().kept()).endsWith(new KeptShare(800, 0.5, 0.04));
+    }
+
+    @Test
+    void aQuestionCannotTakeWhatTheWatchListLeavesTheMainKey() throws IOException {
+        // It would take a share of 0.36.
+        assertThat(ask(200, "new.toml", "--ask=artist:1600:1d:4%").share()).isLessThanOrEqualTo(0.25);
+    }
+
+    @Test
+    void theSettingsAreNotWrittenOverTheCatalogue() {
+        assertThatThrownBy(() -> ask(200, "tracks.csv", "--ask=artist:1600:7d:10%")).hasMessageContaining("is an input file");
+        assertThat(catalogue).hasContent(CATALOGUE);
+    }
+
+    @Test
+    void aFewListenersDecideNoCaps() {
+        assertThatThrownBy(() -> ask(3, "new.toml", "--ask=artist:1600:7d:10%")).hasMessageContaining("too few listeners");
+    }
+
+    @Test
+    void aColumnThatTheCatalogueLacksIsNamed() throws IOException {
+        Files.writeString(catalogue, "track,title\nt,Ember\n");
+
+        assertThatThrownBy(() -> ask(200, "new.toml", "--ask=artist:1600:7d:10%")).hasMessageContaining("has no column artist");
+    }
+}

@@ -1,0 +1,30 @@
+package hushcount.privacy;
+
+import java.util.List;
+
+/**
+ * The share of their raw events that a daily rollup's caps keep of keys of one size. It is a setting, which {@code plan} measures on a
+ * sample. Nothing in the mechanism reads it.
+ *
+ * @param count such a key's count in a day, after the caps
+ * @param stddev how much the share differs from key to key and from day to day
+ */
+public record KeptShare(long count, double share, double stddev) {
+    public static final double LEAST_SHARE = 0.01;
+
+    /** Every day's plan holds the table, so it must stay small. */
+    private static final int MOST_SIZES = 32;
+
+    public KeptShare {
+        Require.range("kept.count", count, 1, 1e15);
+        Require.range("kept.share", share, LEAST_SHARE, 1);
+        Require.range("kept.stddev", stddev, 0, 1);
+    }
+
+    static void requireTable(List<KeptShare> table) {
+        Require.range("the number of sizes in kept", table.size(), 0, MOST_SIZES);
+        for (int row = 1; row < table.size(); row++) {
+            Require.that(table.get(row).count > table.get(row - 1).count, "kept must list its counts in rising order");
+        }
+    }
+}
