@@ -116,8 +116,8 @@ final class KeyPool {
         double ofSample = unsampled * byListener.squaredResiduals(share) / (all * all);
         double ofPeople = Math.sqrt(byChance + byAudience + ofSample + Math.pow(DRIFT * (1 - share), 2));
         double chanceOfBot = -Math.expm1(-keysOfBots * events / all);
-        double ifBotsSpread = chanceOfBot * lostByBots / all;
-        double usual = share / (1 + ifBotsSpread / 2);
-        return new Kept(usual, Math.hypot(ofPeople, 2 * (share - usual)));
+        // Halfway between bots that are spread evenly and none. The median key is moved only if most keys can have a bot.
+        double forBots = share - share / (1 + lostByBots / all / 2);
+        return new Kept(share - Math.max(0, 2 * chanceOfBot - 1) * forBots, Math.hypot(ofPeople, chanceOfBot * forBots));
     }
 }
