@@ -52,8 +52,8 @@ final class RollupToml {
 
     /** The table names the caps that it was measured under, so that whoever changes them cannot leave it behind. */
     private static List<KeptShare> kept(TomlTable table, RollupCaps caps) {
-        List<KeptShare> kept = table.tables("kept").stream().map(RollupToml::keptShare).toList();
-        TomlTable under = table.table("kept_under");
+        List<KeptShare> kept = table.withMembers("kept", "count", "share", "stddev").tables("kept").stream().map(RollupToml::keptShare).toList();
+        TomlTable under = table.withMembers("kept_under", "points", "per_key").table("kept_under");
         if (!kept.isEmpty()
                 && !(Objects.equals(under.positiveInteger("points", Caps.MAX_POINTS), caps.points())
                         && Objects.equals(under.positiveInteger("per_key", Caps.MAX_PER_KEY), caps.perKey()))) {

@@ -44,13 +44,13 @@ public final class SettingsToml {
             "rollups.repeats",
             "rollups.from_catalogue",
             "rollups.where",
-            "rollups.publish",
+            "rollups.publish", "rollups.kept", "rollups.kept_under",
             "watch.share",
             "watch.points",
             "retention.days",
             "store.url",
             "store.local_days",
-            "cluster.cell_size", "rollups.kept", "rollups.kept.count", "rollups.kept.share", "rollups.kept.stddev", "rollups.kept_under", "rollups.kept_under.points", "rollups.kept_under.per_key");
+            "cluster.cell_size");
 
     private SettingsToml() {}
 

@@ -41,6 +41,12 @@ final class TomlTable {
         }
     }
 
+    /** This table, in which the setting of that name is a table, or a list of tables, with these members. */
+    TomlTable withMembers(String name, String... members) {
+        Stream<String> paths = Stream.of(members).map(member -> prefix + name + "." + member);
+        return new TomlTable(prefix, node, Stream.concat(known.stream(), paths).toList());
+    }
+
     TomlTable table(String name) {
         JsonNode value = node.path(name);
         if (!value.isMissingNode() && !value.isObject()) {
