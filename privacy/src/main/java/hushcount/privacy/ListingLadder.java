@@ -36,8 +36,14 @@ public record ListingLadder(double height) {
     private static final double TOLERANCE = 0.1;
     private static final double RIGHT_SHARE = 0.75;
 
-    /** The standard deviation of a large key's relative error, over the share of events that the caps refuse, where many listeners loop. */
- public static final double SPREAD_PER_REFUSED = 0.4;
+    /** The standard deviation of a large key's relative error, over the share of events that the caps refuse. */
+    public static final double SPREAD_PER_REFUSED = 0.36;
+
+    /**
+     * Caps that fit refuse about this share of an ordinary day. More may mean that many listeners loop, which makes keys differ more
+     * than a want of points does. So beyond this share, the ladder allows for a spread that grows with its square.
+     */
+    private static final double REFUSED_WITHOUT_LOOPS = 0.13;
 
     /** In noise scales: the usual standard deviation of a count at a test, and that of an estimate at any minute. */
     private static final double NOISE_AT_TESTS = 2.5;
@@ -51,8 +57,9 @@ public record ListingLadder(double height) {
 
     /** For a day whose caps are expected to refuse this share of the events. */
     public static ListingLadder forRefusedShare(double refused) {
-        return new ListingLadder(Normal.least(
-                LOWEST.height, HIGHEST.height, height -> new ListingLadder(height).rightShare(refused) >= RIGHT_SHARE));
+        double allowedFor = refused * Math.max(1, refused / REFUSED_WITHOUT_LOOPS);
+ return new ListingLadder(Normal.least(
+                LOWEST.height, HIGHEST.height, height -> new ListingLadder(height).rightShare(allowedFor) >= RIGHT_SHARE));
     }
 
     /** In standard deviations, for a key whose published count was so many noise scales the day before. */
