@@ -25,6 +25,7 @@ import hushcount.server.control.reports.NodeReports;
 import hushcount.server.control.reports.Silence;
 import hushcount.server.control.state.Change;
 import hushcount.server.control.state.ControllerState;
+import hushcount.server.control.state.Invariants;
 import hushcount.server.identity.Genesis;
 import hushcount.server.identity.NodeAddress;
 import hushcount.server.identity.Role;
@@ -148,6 +149,7 @@ public final class PaperCluster {
 
     /** Takes the next state as a follower would, through the log's encoding. */
     public void commit(ControllerState next) {
+        Invariants.check(state, next);
         Change change = Json.read(Json.write(Change.between(state, next, null)), Change.class);
         state = change.applyTo(state).orElseThrow();
         assertThat(state).isEqualTo(next);
