@@ -1,10 +1,10 @@
 package hushcount.bench;
 
-import hushcount.bench.accuracy.ReplayedBenchmark;
 import hushcount.bench.accuracy.AccuracyBenchmark;
 import hushcount.bench.accuracy.EstimatesBenchmark;
 import hushcount.bench.accuracy.ListingBenchmark;
 import hushcount.bench.accuracy.QuestionsBenchmark;
+import hushcount.bench.accuracy.ReplayedBenchmark;
 import hushcount.bench.audit.AuditBenchmark;
 import hushcount.bench.audit.LookUpTiming;
 import hushcount.bench.client.ClientBenchmark;
@@ -43,7 +43,8 @@ import picocli.CommandLine.ScopeType;
             AuditBenchmark.class,
             DayBenchmark.class,
             EstimatesBenchmark.class,
-            ListingBenchmark.class, ReplayedBenchmark.class,
+            ListingBenchmark.class,
+            ReplayedBenchmark.class,
             FaultsBenchmark.class,
             FleetBenchmark.class,
             GeneratorBenchmark.class,

@@ -16,7 +16,7 @@ public record KeptShare(long count, double share, double stddev) {
     private static final int MOST_SIZES = 32;
 
     public KeptShare {
-        Require.range("kept.count", count, 1, 1e15);
+        Require.range("kept.count", (double) count, 1, 1e15);
         Require.range("kept.share", share, LEAST_SHARE, 1);
         Require.range("kept.stddev", stddev, 0, 1);
     }

@@ -58,8 +58,10 @@ public record ListingLadder(double height) {
     /** For a day whose caps are expected to refuse this share of the events. */
     public static ListingLadder forRefusedShare(double refused) {
         double allowedFor = refused * Math.max(1, refused / REFUSED_WITHOUT_LOOPS);
- return new ListingLadder(Normal.least(
-                LOWEST.height, HIGHEST.height, height -> new ListingLadder(height).rightShare(allowedFor) >= RIGHT_SHARE));
+        return new ListingLadder(Normal.least(
+                LOWEST.height,
+                HIGHEST.height,
+                height -> new ListingLadder(height).rightShare(allowedFor) >= RIGHT_SHARE));
     }
 
     /** In standard deviations, for a key whose published count was so many noise scales the day before. */

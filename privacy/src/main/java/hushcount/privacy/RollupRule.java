@@ -1,9 +1,9 @@
 package hushcount.privacy;
 
-import java.util.Objects;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /**
@@ -13,7 +13,8 @@ import java.util.TreeMap;
  * @param where under some of its fields, the values of which a key must have one
  * @param kept what a daily rollup's estimates are made from, by rising count; empty if it has none
  */
-public record RollupRule(List<String> fromCatalogue, Map<String, List<String>> where, Publishing publishing, List<KeptShare> kept) {
+public record RollupRule(
+        List<String> fromCatalogue, Map<String, List<String>> where, Publishing publishing, List<KeptShare> kept) {
     /** That of the main key, and of a rollup that only regroups its events. */
     public static final RollupRule PLAIN = new RollupRule(List.of(), Map.of(), Publishing.MINUTELY);
 

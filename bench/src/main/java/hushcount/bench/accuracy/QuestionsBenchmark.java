@@ -14,7 +14,6 @@ import hushcount.privacy.DayPlan;
 import hushcount.privacy.DaySecret;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Parameters;
-import hushcount.privacy.Tree;
 import hushcount.privacy.WatchList;
 import hushcount.privacy.noise.Publisher;
 import hushcount.server.settings.Settings;
@@ -29,7 +28,6 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
-import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
@@ -95,8 +93,14 @@ public final class QuestionsBenchmark implements Callable<Integer> {
         Model model = new Model(Shape.TIDEWELL_FANS.withEventsPerListener(eventsPerListener), seed);
         Calibration calibration = Calibration.of(parameters);
         int everyone = model.shape().listeners();
-        int[] people = new SplittableRandom(seed).ints(0, everyone).filter(listener -> !model.isBot(listener)).limit(listeners).toArray();
-        List<RollupSample> week = IntStream.range(DAY, DAY + Weeks.DAYS).mapToObj(day -> new RollupSample(model, day, calibration, people)).toList();
+        int[] people = new SplittableRandom(seed)
+                .ints(0, everyone)
+                .filter(listener -> !model.isBot(listener))
+                .limit(listeners)
+                .toArray();
+        List<RollupSample> week = IntStream.range(DAY, DAY + Weeks.DAYS)
+                .mapToObj(day -> new RollupSample(model, day, calibration, people))
+                .toList();
         RollupSample sample = week.getFirst();
         RollupSample bots = new RollupSample(
                 model,
@@ -121,11 +125,23 @@ public final class QuestionsBenchmark implements Callable<Integer> {
                         "album_saves",
                         new Question(publisher, sample.albums, RELEASE_MINUTE + RollupSample.MINUTES_OF_SAVES - 1, 1)
                                 .about(ALBUM_SAVES, sample.albumSaves));
-        Weeks artists = new Weeks(calibration, publisher, sample.artists, week.stream().map(day -> day.byArtist).toList());
-        Weeks labels = new Weeks(calibration, publisher, sample.labels, week.stream().map(day -> day.byLabel).toList());
+        Weeks artists = new Weeks(
+                calibration,
+                publisher,
+                sample.artists,
+                week.stream().map(day -> day.byArtist).toList());
+        Weeks labels = new Weeks(
+                calibration,
+                publisher,
+                sample.labels,
+                week.stream().map(day -> day.byLabel).toList());
         double giant = GIANT_EVENTS * listeners;
-        figures.put("artist_week", artists.ofSize(ARTIST_WEEK, botsOf(artistsOfThatSize(sample, scale), scale, bots.byArtist)))
-                .put("label_week", labels.ofSize(LABEL_WEEK, botsOf(labelsOfThatSize(sample, model), scale, bots.byLabel)))
+        figures.put(
+                        "artist_week",
+                        artists.ofSize(ARTIST_WEEK, botsOf(artistsOfThatSize(sample, scale), scale, bots.byArtist)))
+                .put(
+                        "label_week",
+                        labels.ofSize(LABEL_WEEK, botsOf(labelsOfThatSize(sample, model), scale, bots.byLabel)))
                 .put("large_artists", artists.ofLargeKeys(CONVINCING_EVENTS, giant, scale))
                 .put("giant_artists", artists.ofLargeKeys(giant, Double.POSITIVE_INFINITY, scale))
                 .put("large_labels", labels.ofLargeKeys(CONVINCING_EVENTS, giant, scale))
@@ -159,7 +175,10 @@ public final class QuestionsBenchmark implements Callable<Integer> {
         }
 
         Figures about(double truth, Events events) {
-            return new Figures().put("kept", events.kept()).put("noise", error(truth, 1)).put("error", error(truth, events.kept()));
+            return new Figures()
+                    .put("kept", events.kept())
+                    .put("noise", error(truth, 1))
+                    .put("error", error(truth, events.kept()));
         }
     }
 
@@ -181,8 +200,11 @@ public final class QuestionsBenchmark implements Callable<Integer> {
         return ofPeople.entrySet().stream()
                 .map(key -> {
                     Events bots = ofBots.getOrDefault(key.getKey(), new Events());
-                    double each = BOTS_PER_SAMPLED / (scale * key.getValue().raw().doubleValue());
-                    return new Weeks.Bots(each * bots.raw().doubleValue(), each * bots.counted().doubleValue());
+                    double each =
+                            BOTS_PER_SAMPLED / (scale * key.getValue().raw().doubleValue());
+                    return new Weeks.Bots(
+                            each * bots.raw().doubleValue(),
+                            each * bots.counted().doubleValue());
                 })
                 .toList();
     }

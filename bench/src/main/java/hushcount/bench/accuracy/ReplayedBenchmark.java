@@ -24,7 +24,9 @@ import picocli.CommandLine.Option;
  * The other benchmarks of accuracy call the product's caps, noise, listing and estimates without a cluster. This one checks that
  * short cut: the same events go through it and through {@code hushcount replay}, whose cluster plans each day by itself.
  */
-@Command(name = "replayed", description = "Compares simulated days' accuracy with that of a real replay of their events.")
+@Command(
+        name = "replayed",
+        description = "Compares simulated days' accuracy with that of a real replay of their events.")
 public final class ReplayedBenchmark implements Callable<Integer> {
     @Option(names = "--shape", description = "One of the generator's days.")
     private String shapeName = "fans";
@@ -67,7 +69,10 @@ public final class ReplayedBenchmark implements Callable<Integer> {
             figures.put(
                     "day_" + (day + 1),
                     new Figures()
-                            .put("simulated", DayComparison.describe(simulated, new Figures()).put("rises", planned.calibration().rises()))
+                            .put(
+                                    "simulated",
+                                    DayComparison.describe(simulated, new Figures())
+                                            .put("rises", planned.calibration().rises()))
                             .put("replayed", replayed.score(day, simulation)));
             planned = DayBefore.of(simulation, trial, planned.knownKeys()).plan(List.of());
         }

@@ -43,10 +43,14 @@ record ReplayedDays(Path releases) {
         Path releases = work.resolve("releases");
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-        command.addAll(List.of("-Xmx1g", "--enable-native-access=ALL-UNNAMED", "-Dhushcount.root=" + System.getProperty("hushcount.root")));
+        command.addAll(List.of(
+                "-Xmx1g",
+                "--enable-native-access=ALL-UNNAMED",
+                "-Dhushcount.root=" + System.getProperty("hushcount.root")));
         command.addAll(List.of("-cp", System.getProperty("java.class.path"), Main.class.getName()));
         command.addAll(List.of("replay", "-", "--test", "--time-unit=ms", "--config=" + config, "--out=" + releases));
-        command.addAll(List.of("--every=" + EVERY_MINUTES + "m", "--from=" + FIRST_DAY, "--to=" + FIRST_DAY.plusDays(days - 1L)));
+        command.addAll(List.of(
+                "--every=" + EVERY_MINUTES + "m", "--from=" + FIRST_DAY, "--to=" + FIRST_DAY.plusDays(days - 1L)));
         Process replay = new ProcessBuilder(command)
                 .redirectOutput(Redirect.DISCARD)
                 .redirectError(Redirect.INHERIT)
@@ -64,7 +68,8 @@ record ReplayedDays(Path releases) {
     }
 
     private static void write(Model model, int day, Writer out) throws IOException {
-        long midnight = FIRST_DAY.plusDays(day).atStartOfDay(ZoneOffset.UTC).toInstant().toEpochMilli();
+        long midnight =
+                FIRST_DAY.plusDays(day).atStartOfDay(ZoneOffset.UTC).toInstant().toEpochMilli();
         ListenerDay events = new ListenerDay(model.onDay(day));
         for (int listener = 0; listener < model.shape().listeners(); listener++) {
             int size = events.load(listener);
@@ -80,7 +85,8 @@ record ReplayedDays(Path releases) {
         Map<Long, List<Row>> byKey = read(day);
         LongAdder rows = new LongAdder();
         LongAdder covered = new LongAdder();
-        UsefulShare share = truth.forEachKey(() -> new UsefulShare(EVERY_MINUTES), (UsefulShare sum, KeyDay key) -> {
+        UsefulShare share = truth
+                .forEachKey(() -> new UsefulShare(EVERY_MINUTES), (UsefulShare sum, KeyDay key) -> {
                     List<Row> listed = byKey.get(key.key());
                     if (listed != null) {
                         long[] estimates = new long[Tree.MINUTES];
@@ -96,7 +102,10 @@ record ReplayedDays(Path releases) {
                 .stream()
                 .reduce(UsefulShare::merge)
                 .orElseThrow();
-        JsonNode plan = Json.MAPPER.readTree(releases.resolve("replay.json")).required("days").required(day);
+        JsonNode plan = Json.MAPPER
+                .readTree(releases.resolve("replay.json"))
+                .required("days")
+                .required(day);
         return new Figures()
                 .put("useful_share", share.of(truth))
                 .put("right_share", share.rightShare())
@@ -109,13 +118,16 @@ record ReplayedDays(Path releases) {
         int releasesInDay = Tree.MINUTES / EVERY_MINUTES;
         List<Path> files;
         try (Stream<Path> all = Files.list(releases)) {
-            files = all.filter(file -> file.toString().endsWith(".ndjson")).sorted().toList();
+            files = all.filter(file -> file.toString().endsWith(".ndjson"))
+                    .sorted()
+                    .toList();
         }
         Map<Long, List<Row>> byKey = new HashMap<>();
         for (int release = 0; release < releasesInDay; release++) {
             for (String line : Files.readAllLines(files.get(day * releasesInDay + release))) {
                 JsonNode row = Json.MAPPER.readTree(line);
-                long key = GeneratedPopulation.key(row.required("track").asInt(), row.required("region").asInt());
+                long key = GeneratedPopulation.key(
+                        row.required("track").asInt(), row.required("region").asInt());
                 byKey.computeIfAbsent(key, _ -> new ArrayList<>())
                         .add(new Row(
                                 (release + 1) * EVERY_MINUTES - 1,

@@ -67,7 +67,6 @@ record Weeks(Calibration calibration, Publisher publisher, int keyIndex, List<Ma
 
     private double rawOf(int key) {
         return byDay.stream()
-                
                 .mapToDouble(day -> day.getOrDefault(key, new Events()).raw().doubleValue())
                 .sum();
     }
@@ -84,7 +83,12 @@ record Weeks(Calibration calibration, Publisher publisher, int keyIndex, List<Ma
                 })
                 .toList();
         return figures.put("kept", quantile(weeks, 0.5, week -> week.counted / week.raw))
-                .put("share_that_loses_half", weeks.stream().filter(week -> 2 * week.counted < week.raw).count() / (double) DRAWS)
+                .put(
+                        "share_that_loses_half",
+                        weeks.stream()
+                                        .filter(week -> 2 * week.counted < week.raw)
+                                        .count()
+                                / (double) DRAWS)
                 .put("noise", quantile(weeks, 0.9, week -> ((double) week.count - week.counted) / week.raw))
                 .put("count_error", quantile(weeks, 0.9, week -> (double) week.count / week.raw - 1))
                 .put("error", quantile(weeks, 0.9, Week::error))
@@ -98,7 +102,8 @@ record Weeks(Calibration calibration, Publisher publisher, int keyIndex, List<Ma
 
     /** A rollup without estimates is read as if its caps kept everything. */
     private Week read(int draw, int key, double scale, Bots bots) {
-        List<KeptShare> stated = calibration.parameters().keys().get(keyIndex).rule().kept();
+        List<KeptShare> stated =
+                calibration.parameters().keys().get(keyIndex).rule().kept();
         List<KeptShare> table = stated.isEmpty() ? List.of(new KeptShare(1L << 40, 1, 0)) : stated;
         Week week = new Week(0, 0, 0, Estimate.ZERO);
         for (int day = 0; day < DAYS; day++) {
@@ -107,9 +112,13 @@ record Weeks(Calibration calibration, Publisher publisher, int keyIndex, List<Ma
             double counted = scale * events.counted().doubleValue() + bots.counted * people;
             byte[] name = KeyCodec.encode(keyIndex, List.of("k" + (draw * DAYS + day)));
             long count = publisher.publish(name, 0, name.length, LAST_MINUTE, Math.round(counted));
-            Estimate estimate = DailyEstimator.of(table, Interval.ofRow(count, calibration.stddev(keyIndex, LAST_MINUTE)));
+            Estimate estimate =
+                    DailyEstimator.of(table, Interval.ofRow(count, calibration.stddev(keyIndex, LAST_MINUTE)));
             week = new Week(
-                    week.raw + (1 + bots.raw) * people, week.counted + counted, week.count + count, week.estimate.plus(estimate));
+                    week.raw + (1 + bots.raw) * people,
+                    week.counted + counted,
+                    week.count + count,
+                    week.estimate.plus(estimate));
         }
         return week;
     }

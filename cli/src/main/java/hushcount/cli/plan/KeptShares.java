@@ -6,7 +6,6 @@ import hushcount.privacy.Admission;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.KeptShare;
 import hushcount.privacy.PlayHistory;
-
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -28,7 +27,7 @@ final class KeptShares {
     private static final double SIZE_STEP = 4;
 
     private static final int LEAST_LISTENERS = 100;
- private static final int MINUTE_BITS = 11;
+    private static final int MINUTE_BITS = 11;
 
     /**
      * One listener's events in the rollup.
@@ -47,13 +46,13 @@ final class KeptShares {
     private final int group;
     private final int keyIndex;
     private final Question question;
-/** The share of all listeners that the sample lacks. */
-private final double unsampled;
+    /** The share of all listeners that the sample lacks. */
+    private final double unsampled;
 
     private final Map<Long, Integer> numbers = new HashMap<>();
     private final List<Day> days = new ArrayList<>();
     private final double botEventsPerKey;
-/** Each key's events in the sample, bots aside, by its number. */
+    /** Each key's events in the sample, bots aside, by its number. */
     private final int[] sizes;
 
     KeptShares(Audience audience, int group, int keyIndex, Question question) {
@@ -61,20 +60,24 @@ private final double unsampled;
         this.group = group;
         this.keyIndex = keyIndex;
         this.question = question;
- unsampled = Math.max(0, 1 - 1 / audience.scale());
+        unsampled = Math.max(0, 1 - 1 / audience.scale());
         audience.sample().<List<Day>>forEachDiary(ArrayList::new, this::addDay).forEach(days::addAll);
         if (days.isEmpty()) {
             throw new Failure("no sampled event counts in the rollup by " + question.name()
                     + ". Check its filter, and that the catalogue has the events' tracks");
         }
         if (days.size() < LEAST_LISTENERS) {
-            throw new Failure(("the sample has too few listeners in the rollup by %s: %d, and it takes %d to tell what caps keep."
-                    + " Give more listeners' events, or a larger --sample").formatted(question.name(), days.size(), LEAST_LISTENERS));
+            throw new Failure(
+                    ("the sample has too few listeners in the rollup by %s: %d, and it takes %d to tell what caps keep."
+                                    + " Give more listeners' events, or a larger --sample")
+                            .formatted(question.name(), days.size(), LEAST_LISTENERS));
         }
         double median = days.stream().mapToDouble(Day::eventsPerKey).sorted().toArray()[days.size() / 2];
         botEventsPerKey = BOT_TIMES_MEDIAN * median;
         sizes = new int[numbers.size()];
-        days.stream().filter(day -> !isBot(day)).forEach(day -> Arrays.stream(day.events).forEach(event -> sizes[day.keys[event >>> MINUTE_BITS]]++));
+        days.stream()
+                .filter(day -> !isBot(day))
+                .forEach(day -> Arrays.stream(day.events).forEach(event -> sizes[day.keys[event >>> MINUTE_BITS]]++));
     }
 
     private boolean isBot(Day day) {
@@ -111,16 +114,19 @@ private final double unsampled;
     /** For the sizes from the largest key's down to that of the noise, as the setting {@code kept} takes them. */
     List<KeptShare> tableUnder(Calibration setting, double noise) {
         double smallest = Math.clamp(noise / 2, 1, Math.max(1, largestKey()));
-        List<Double> events = Stream.iterate(Math.max(1, largestKey()), size -> size >= smallest, size -> size / SIZE_STEP)
+        List<Double> events = Stream.iterate(
+                        Math.max(1, largestKey()), size -> size >= smallest, size -> size / SIZE_STEP)
                 .toList();
         List<Kept> measured = under(setting, events);
         List<KeptShare> table = new ArrayList<>();
         for (int row = 0; row < events.size(); row++) {
             Kept kept = measured.get(row);
-            // Where the share falls steeply with the size, a key between two rows may lie well off the line between them.
+            // Where the share falls steeply with the size, a key between two rows may lie well off the line between
+            // them.
             double step = Math.max(
                     Math.abs(kept.share() - measured.get(Math.max(0, row - 1)).share()),
-                    Math.abs(kept.share() - measured.get(Math.min(events.size() - 1, row + 1)).share()));
+                    Math.abs(kept.share()
+                            - measured.get(Math.min(events.size() - 1, row + 1)).share()));
             long count = Math.max(1, Advice.rounded(kept.share() * events.get(row)));
             if (table.isEmpty() || count < table.getFirst().count()) {
                 table.addFirst(new KeptShare(
@@ -135,7 +141,8 @@ private final double unsampled;
     /** Through the product's own caps, for keys with so many raw events in a day. */
     private List<Kept> under(Calibration setting, List<Double> events) {
         List<KeyPool> pools = events.stream()
-                .map(size -> new KeyPool(KeyPool.Sizes.around(size / audience.scale(), sizes), days.size(), sizes.length))
+                .map(size ->
+                        new KeyPool(KeyPool.Sizes.around(size / audience.scale(), sizes), days.size(), sizes.length))
                 .toList();
         Admission admission = new Admission(setting);
         IntStream.range(0, days.size()).forEach(listener -> judge(listener, admission, pools));
@@ -147,7 +154,8 @@ private final double unsampled;
     private void judge(int listener, Admission admission, List<KeyPool> pools) {
         Day day = days.get(listener);
         Arrays.fill(admission.capStates, 0);
-        PlayHistory[] histories = Stream.generate(PlayHistory::new).limit(day.keys.length).toArray(PlayHistory[]::new);
+        PlayHistory[] histories =
+                Stream.generate(PlayHistory::new).limit(day.keys.length).toArray(PlayHistory[]::new);
         int[] raw = new int[day.keys.length];
         int[] counted = new int[day.keys.length];
         for (int event : day.events) {

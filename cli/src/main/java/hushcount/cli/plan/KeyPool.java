@@ -37,7 +37,10 @@ final class KeyPool {
         }
 
         private double sum(int[] ofKeys, int power) {
-            return Arrays.stream(ofKeys).filter(this::has).mapToDouble(size -> Math.pow(size, power)).sum();
+            return Arrays.stream(ofKeys)
+                    .filter(this::has)
+                    .mapToDouble(size -> Math.pow(size, power))
+                    .sum();
         }
 
         boolean has(int size) {
@@ -111,13 +114,16 @@ final class KeyPool {
         double share = Arrays.stream(byKey.counted).sum() / all;
         double ofPairs = Math.max(0, countedSquares - 2 * share * products + share * share * rawSquares);
         double byChance = ofPairs / all / events;
-        double sharingAKey = Arrays.stream(byKey.raw).asDoubleStream().map(raw -> raw * raw).sum() - rawSquares;
+        double sharingAKey =
+                Arrays.stream(byKey.raw).asDoubleStream().map(raw -> raw * raw).sum() - rawSquares;
         double byAudience = Math.max(0, byKey.squaredResiduals(share) - ofPairs) / Math.max(1, sharingAKey);
         double ofSample = unsampled * byListener.squaredResiduals(share) / (all * all);
         double ofPeople = Math.sqrt(byChance + byAudience + ofSample + Math.pow(DRIFT * (1 - share), 2));
         double chanceOfBot = -Math.expm1(-keysOfBots * events / all);
-        // Halfway between bots that are spread evenly and none. The median key is moved only if most keys can have a bot.
+        // Halfway between bots that are spread evenly and none. The median key is moved only if most keys can have a
+        // bot.
         double forBots = share - share / (1 + lostByBots / all / 2);
-        return new Kept(share - Math.max(0, 2 * chanceOfBot - 1) * forBots, Math.hypot(ofPeople, chanceOfBot * forBots));
+        return new Kept(
+                share - Math.max(0, 2 * chanceOfBot - 1) * forBots, Math.hypot(ofPeople, chanceOfBot * forBots));
     }
 }

@@ -1,6 +1,5 @@
 package hushcount.cli.plan;
 
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNullElse;
 
 import hushcount.cli.api.Failure;
@@ -25,6 +24,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -180,7 +180,10 @@ public final class PlanCommand implements Callable<Integer> {
             audience = read(given, new EventSample(options.ofRows(given), (int) sampleEvents, new RefusalSamples("")));
             options.catalogueWarning().ifPresent(Progress::note);
         }
-        Proposal proposal = options.measureOnly ? Proposal.measure(audience, given, options.questions) : Proposal.search(audience, given, options.questions, settings.watch().share());
+        Proposal proposal = options.measureOnly
+                ? Proposal.measure(audience, given, options.questions)
+                : Proposal.search(
+                        audience, given, options.questions, settings.watch().share());
         ProposalReport report = new ProposalReport(proposal, audience, options.measureOnly);
         System.out.println(json ? Json.MAPPER.writeValueAsString(report.json()) : report.text());
         if (!files.isEmpty()) {
@@ -220,7 +223,9 @@ public final class PlanCommand implements Callable<Integer> {
     }
 
     private void requireNoInput(@Nullable Path output) throws IOException {
-        for (Path file : Stream.concat(files.stream(), Stream.ofNullable(asked == null ? null : asked.catalogue)).toList()) { if (output != null && Files.exists(output) && Files.exists(file) && Files.isSameFile(output, file)) {
+        for (Path file : Stream.concat(files.stream(), Stream.ofNullable(asked == null ? null : asked.catalogue))
+                .toList()) {
+            if (output != null && Files.exists(output) && Files.exists(file) && Files.isSameFile(output, file)) {
                 throw new Failure(output + " is an input file, and would be overwritten");
             }
         }

@@ -1,14 +1,14 @@
 package hushcount.cli.plan;
 
-import hushcount.privacy.Rise;
-import hushcount.privacy.ListingLadder;
-import java.util.SplittableRandom;
 import hushcount.formats.Minutes;
+import hushcount.privacy.ListingLadder;
 import hushcount.privacy.Parameters;
+import hushcount.privacy.Rise;
 import hushcount.privacy.TallyRule;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 
 /**
@@ -31,8 +31,6 @@ final class Projection {
 
     /** With this many counted events in the sample, half of a key's difference from its group is taken as real. */
     private static final double CONVINCING_EVENTS = 1000;
-
-    
 
     /** With fewer sampled listeners than this, chance may have made a key look several times its size. */
     private static final int FIRM_LISTENERS = 8;
@@ -126,8 +124,11 @@ final class Projection {
                 for (int end : periodEnds(trials.get(trial))) {
                     double trust = trust(since(own, first, end - 1));
                     for (int minute = first; minute < end; minute++) {
-                        double expected = since(groupEvents, first, minute) * since(everyones, first, minute) / Math.max(1, since(allEvents, first, minute));
-                        drawn[minute] = (first == 0 ? 0 : drawn[first - 1]) + Math.round(trust * since(own, first, minute) + (1 - trust) * expected);
+                        double expected = since(groupEvents, first, minute)
+                                * since(everyones, first, minute)
+                                / Math.max(1, since(allEvents, first, minute));
+                        drawn[minute] = (first == 0 ? 0 : drawn[first - 1])
+                                + Math.round(trust * since(own, first, minute) + (1 - trust) * expected);
                     }
                     first = end;
                 }
@@ -139,7 +140,9 @@ final class Projection {
 
     /** Risen caps sample more sparsely, so each period between rises has a rate of its own. */
     private static int[] periodEnds(Trial trial) {
-        return IntStream.concat(trial.plan().calibration().rises().stream().mapToInt(Rise::minute), IntStream.of(MINUTES)).toArray();
+        return IntStream.concat(
+                        trial.plan().calibration().rises().stream().mapToInt(Rise::minute), IntStream.of(MINUTES))
+                .toArray();
     }
 
     /** What a running total gained from the start of one minute to the end of another. */
@@ -169,7 +172,7 @@ final class Projection {
         private final UsefulShare firmEstimates = new UsefulShare(UsefulShare.QUICK_STEP);
         private final UsefulShare firmCounts = new UsefulShare(UsefulShare.QUICK_STEP);
         private final UsefulShare cautiousEstimates = new UsefulShare(UsefulShare.QUICK_STEP);
- private final long[] keyRaw = new long[MINUTES];
+        private final long[] keyRaw = new long[MINUTES];
         private final long[] keyCounted = new long[MINUTES];
         private double listed;
         private double listedRaw;
@@ -252,7 +255,7 @@ final class Projection {
             counts.merge(other.counts);
             firmEstimates.merge(other.firmEstimates);
             firmCounts.merge(other.firmCounts);
- cautiousEstimates.merge(other.cautiousEstimates);
+            cautiousEstimates.merge(other.cautiousEstimates);
             listed += other.listed;
             listedRaw += other.listedRaw;
             listedEstimates += other.listedEstimates;
@@ -265,7 +268,9 @@ final class Projection {
                     trials.get(trial).plan().calibration(),
                     eventsByHour,
                     listedRaw == 0 ? 0 : listedEstimates / listedRaw - 1,
-                    ShareRange.between(estimates.of(simulation), Math.max(firmEstimates.of(simulation), cautiousEstimates.of(simulation))),
+                    ShareRange.between(
+                            estimates.of(simulation),
+                            Math.max(firmEstimates.of(simulation), cautiousEstimates.of(simulation))),
                     ShareRange.between(counts.of(simulation), firmCounts.of(simulation)));
         }
     }

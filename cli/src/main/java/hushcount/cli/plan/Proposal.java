@@ -1,14 +1,13 @@
 package hushcount.cli.plan;
 
-import hushcount.privacy.KeptShare;
-import hushcount.privacy.Publishing;
-import java.util.Optional;
 import hushcount.cli.api.Failure;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.Caps;
+import hushcount.privacy.KeptShare;
 import hushcount.privacy.KeySpec;
 import hushcount.privacy.Parameters;
+import hushcount.privacy.Publishing;
 import hushcount.privacy.RollupCaps;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -17,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -42,7 +42,8 @@ record Proposal(Parameters given, Parameters parameters, List<RollupForecast> cu
     static Proposal search(Audience audience, Parameters given, List<Question> questions, double watchShare) {
         List<Search> searches = start(audience, given, questions);
         double budget = MOST_FOR_QUESTIONS
-                * (given.keys().getFirst().share() - watchShare
+                * (given.keys().getFirst().share()
+                        - watchShare
                         + searches.stream()
                                 .mapToDouble(search -> search.current.rollup().share())
                                 .sum());
@@ -67,11 +68,14 @@ record Proposal(Parameters given, Parameters parameters, List<RollupForecast> cu
     /** The given shares and caps, with new tables of what they keep. */
     static Proposal measure(Audience audience, Parameters given, List<Question> questions) {
         List<Search> searches = start(audience, given, questions);
-        return of(given, searches, searches.stream().map(search -> search.current).toList());
+        return of(
+                given, searches, searches.stream().map(search -> search.current).toList());
     }
 
     private static List<Search> start(Audience audience, Parameters given, List<Question> questions) {
-        return IntStream.range(0, questions.size()).mapToObj(group -> new Search(audience, given, group, questions.get(group))).toList();
+        return IntStream.range(0, questions.size())
+                .mapToObj(group -> new Search(audience, given, group, questions.get(group)))
+                .toList();
     }
 
     private static Proposal of(Parameters given, List<Search> searches, List<RollupForecast> chosen) {
@@ -84,7 +88,8 @@ record Proposal(Parameters given, Parameters parameters, List<RollupForecast> cu
                 given,
                 given.tryRollups(rollups)
                         .orElseThrow(() -> new Failure("the rollups leave no budget for the main key")),
-                searches.stream().map(search -> search.current).toList(), chosen);
+                searches.stream().map(search -> search.current).toList(),
+                chosen);
     }
 
     /** Climbs from one rollup's given caps, by doubling and halving them. */
@@ -138,8 +143,14 @@ record Proposal(Parameters given, Parameters parameters, List<RollupForecast> cu
         /** A table that the settings came with was measured under other caps, so it never stays. */
         KeySpec withKeptShares(RollupForecast chosen) {
             KeySpec rollup = chosen.rollup();
-            List<KeptShare> table = chosen.estimated() ? shares.tableUnder(dayUnder(rollup.caps()).orElseThrow(), chosen.dailyNoise()) : List.of();
-            return new KeySpec(rollup.fields(), rollup.share(), rollup.caps(), rollup.rule().withKept(table));
+            List<KeptShare> table = chosen.estimated()
+                    ? shares.tableUnder(dayUnder(rollup.caps()).orElseThrow(), chosen.dailyNoise())
+                    : List.of();
+            return new KeySpec(
+                    rollup.fields(),
+                    rollup.share(),
+                    rollup.caps(),
+                    rollup.rule().withKept(table));
         }
 
         /** Empty if the budget is too small for these caps. */
@@ -160,15 +171,19 @@ record Proposal(Parameters given, Parameters parameters, List<RollupForecast> cu
             if (settings.isEmpty()) {
                 return false;
             }
-            List<KeyPool.Kept> measured = settings.parallelStream().map(shares::under).toList();
-            boolean estimated = given.estimation().enabled() && given.keys().get(keyIndex).rule().publishing() == Publishing.DAILY;
+            List<KeyPool.Kept> measured =
+                    settings.parallelStream().map(shares::under).toList();
+            boolean estimated = given.estimation().enabled()
+                    && given.keys().get(keyIndex).rule().publishing() == Publishing.DAILY;
             for (int setting = 0; setting < measured.size(); setting++) {
                 Calibration day = settings.get(setting);
                 KeySpec changed = day.parameters().keys().get(keyIndex);
                 double noise =
                         day.stddev(keyIndex, Minutes.PER_DAY - 1) / Math.sqrt(question.days()) / question.events();
                 KeyPool.Kept kept = measured.get(setting);
- tried.put(changed.caps(), new RollupForecast(question, changed, kept.share(), noise, kept.stddev(), estimated));
+                tried.put(
+                        changed.caps(),
+                        new RollupForecast(question, changed, kept.share(), noise, kept.stddev(), estimated));
             }
             return true;
         }

@@ -1,14 +1,14 @@
 package hushcount.cli.plan;
 
-import java.util.Optional;
-import hushcount.privacy.KeptShare;
-import hushcount.privacy.Parameters;
 import hushcount.cli.api.Table;
 import hushcount.cli.send.Totals;
+import hushcount.privacy.KeptShare;
+import hushcount.privacy.Parameters;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 
@@ -54,19 +54,22 @@ record ProposalReport(Proposal proposal, Audience audience, boolean measureOnly)
     /** Caps that suit a small key can take most of a large one's events. */
     private Optional<String> aboutLargestKey(Question question) {
         Parameters proposed = proposal.parameters();
-        List<KeptShare> table = proposed.keys().get(question.keyIndexIn(proposed)).rule().kept();
+        List<KeptShare> table =
+                proposed.keys().get(question.keyIndexIn(proposed)).rule().kept();
         if (table.isEmpty()) {
             return Optional.empty();
         }
         KeptShare largest = table.getLast();
         double events = (double) largest.count() / largest.share();
         if (2 * events < question.events()) {
-            return Optional.of(("The largest %s has about %s events a day, and keys of over twice that would have no estimate."
-                    + " If these are only some of your listeners, give their full number with --listeners.")
-                    .formatted(question.name(), Totals.grouped(Advice.rounded(events))));
+            return Optional.of(
+                    ("The largest %s has about %s events a day, and keys of over twice that would have no estimate."
+                                    + " If these are only some of your listeners, give their full number with --listeners.")
+                            .formatted(question.name(), Totals.grouped(Advice.rounded(events))));
         }
-        return Optional.of("The largest %s keeps only %s of its events, so its estimate is rougher. Ask about its size if it matters more."
-                .formatted(question.name(), Report.percent(largest.share())))
+        return Optional.of(
+                        "The largest %s keeps only %s of its events, so its estimate is rougher. Ask about its size if it matters more."
+                                .formatted(question.name(), Report.percent(largest.share())))
                 .filter(_ -> largest.share() < 0.5);
     }
 

@@ -22,7 +22,8 @@ import picocli.CommandLine.TypeConversionException;
  */
 record Question(List<String> fields, double events, int days, double within) {
     static final class Converter implements ITypeConverter<Question> {
-        private static final Pattern FORM = Pattern.compile("([^:]+):([^:]+):([1-9][0-9]{0,2})d:([1-9][0-9]?(?:\\.[0-9]+)?)%");
+        private static final Pattern FORM =
+                Pattern.compile("([^:]+):([^:]+):([1-9][0-9]{0,2})d:([1-9][0-9]?(?:\\.[0-9]+)?)%");
 
         @Override
         public Question convert(String text) {

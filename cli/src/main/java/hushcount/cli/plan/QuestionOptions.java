@@ -1,7 +1,7 @@
 package hushcount.cli.plan;
 
-import hushcount.cli.send.FileSource;
 import hushcount.cli.api.Failure;
+import hushcount.cli.send.FileSource;
 import hushcount.cli.send.Row;
 import hushcount.privacy.KeySpec;
 import hushcount.privacy.Parameters;
@@ -25,7 +25,7 @@ import picocli.CommandLine.Option;
 
 /** The questions that {@code plan} is asked, and the keys that real events have in their rollups. */
 final class QuestionOptions {
- private static final double MOST_UNCATALOGUED = 0.02;
+    private static final double MOST_UNCATALOGUED = 0.02;
 
     @Option(
             names = "--ask",
@@ -46,8 +46,8 @@ final class QuestionOptions {
     @Option(names = "--measure-only", description = "Keep the shares and caps, and only measure anew what they keep.")
     boolean measureOnly;
 
- private long events;
- private long uncatalogued;
+    private long events;
+    private long uncatalogued;
 
     RollupKeys keysIn(Parameters given) {
         List<KeySpec> rollups = questions.stream()
@@ -70,9 +70,11 @@ final class QuestionOptions {
         Catalogue credits = catalogue == null
                 ? Catalogue.EMPTY
                 : read(catalogue, given.keys().getFirst().fields());
-        keys.rollups().stream().flatMap(rollup -> rollup.rule().fromCatalogue().stream())
+        keys.rollups().stream()
+                .flatMap(rollup -> rollup.rule().fromCatalogue().stream())
                 .filter(column -> !credits.columns().contains(column))
-                .findFirst().ifPresent(column -> {
+                .findFirst()
+                .ifPresent(column -> {
                     throw new Failure(catalogue + " has no column " + column + ", which a rollup needs");
                 });
         List<String> fields = given.fields();
@@ -84,8 +86,8 @@ final class QuestionOptions {
                             record -> field -> credits.columns().contains(field) ? record.get(field) : own.apply(field))
                     .toList();
             events++;
- uncatalogued += catalogue != null && records.isEmpty() ? 1 : 0;
- LongStream.Builder found = LongStream.builder();
+            uncatalogued += catalogue != null && records.isEmpty() ? 1 : 0;
+            LongStream.Builder found = LongStream.builder();
             keys.forEach(records.isEmpty() ? List.of(own) : records, found);
             return found.build().toArray();
         };
@@ -94,7 +96,9 @@ final class QuestionOptions {
     /** Once the rows have been read. Events that count in no rollup make their listeners look lighter than they are. */
     Optional<String> catalogueWarning() {
         double share = (double) uncatalogued / Math.max(1, events);
-        return Optional.of("The catalogue lacks the tracks of %s of the events. With a fuller one, these caps would be too small.".formatted(Report.percent(share)))
+        return Optional.of(
+                        "The catalogue lacks the tracks of %s of the events. With a fuller one, these caps would be too small."
+                                .formatted(Report.percent(share)))
                 .filter(_ -> share > MOST_UNCATALOGUED);
     }
 

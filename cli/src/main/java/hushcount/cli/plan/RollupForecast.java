@@ -1,7 +1,7 @@
 package hushcount.cli.plan;
 
-import hushcount.privacy.KeptShare;
 import hushcount.privacy.Interval;
+import hushcount.privacy.KeptShare;
 import hushcount.privacy.KeySpec;
 import java.util.Objects;
 
@@ -52,7 +52,8 @@ record RollupForecast(Question question, KeySpec rollup, double kept, double noi
 
     RollupForecast withShare(double share) {
         KeySpec changed = new KeySpec(rollup.fields(), share, rollup.caps(), rollup.rule());
-        return new RollupForecast(question, changed, kept, noise * Math.sqrt(rollup.share() / changed.share()), spread, estimated);
+        return new RollupForecast(
+                question, changed, kept, noise * Math.sqrt(rollup.share() / changed.share()), spread, estimated);
     }
 
     int points() {

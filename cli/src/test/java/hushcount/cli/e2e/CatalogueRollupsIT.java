@@ -196,15 +196,28 @@ class CatalogueRollupsIT {
 
     @Test
     void aDailyRollupWithKeptSharesHasEstimatesInEveryRead() {
-        JsonNode ranked = analyst.read("/v1/top?key=artist").require().required("rows").required(0);
-        JsonNode period = cli.run("get", "artist=Ada", "--since", "1d", "--format", "json").json();
+        JsonNode ranked =
+                analyst.read("/v1/top?key=artist").require().required("rows").required(0);
+        JsonNode period = cli.run("get", "artist=Ada", "--since", "1d", "--format", "json")
+                .json();
 
-        assertThat(Stream.of("count", "estimate_low", "estimate", "estimate_high", "refused_percent").map(column -> ranked.required(column).asInt()))
+        assertThat(Stream.of("count", "estimate_low", "estimate", "estimate_high", "refused_percent")
+                        .map(column -> ranked.required(column).asInt()))
                 .containsExactly(480, 546, 600, 665, 20);
         assertThat(period.findValue("change_estimate").asInt()).isEqualTo(600);
-        assertThat(analyst.read("/v1/counts?artist=Ada").require().required("estimate").asInt()).isEqualTo(600);
-        assertThat(analyst.read("/v1/releases/2026-03-06T23:59:00Z/counts?key=artist").text()).contains("\"estimate\":600");
-        assertThat(analyst.read("/v1/counts?label=Harbour").require().required("estimate").isNull()).isTrue();
+        assertThat(analyst.read("/v1/counts?artist=Ada")
+                        .require()
+                        .required("estimate")
+                        .asInt())
+                .isEqualTo(600);
+        assertThat(analyst.read("/v1/releases/2026-03-06T23:59:00Z/counts?key=artist")
+                        .text())
+                .contains("\"estimate\":600");
+        assertThat(analyst.read("/v1/counts?label=Harbour")
+                        .require()
+                        .required("estimate")
+                        .isNull())
+                .isTrue();
     }
 
     @Test

@@ -35,19 +35,32 @@ class AskTest {
 
     /** Returns the rollup as it was written. */
     private KeySpec ask(int listeners, String output, String... options) throws IOException {
-        Path events = Files.write(work.resolve("day.csv"), Stream.concat(
-                Stream.of("user,track,region,time"),
-                IntStream.range(0, 8 * listeners).mapToObj(event -> "u" + event / 8 + ",t,US,2026-03-06T05:00:00Z")).toList());
+        Path events = Files.write(
+                work.resolve("day.csv"),
+                Stream.concat(
+                                Stream.of("user,track,region,time"),
+                                IntStream.range(0, 8 * listeners)
+                                        .mapToObj(event -> "u" + event / 8 + ",t,US,2026-03-06T05:00:00Z"))
+                        .toList());
         Path config = Files.writeString(work.resolve("old.toml"), """
                 watch.share = 0.5
                 rollups = [{ key = ["artist"], from_catalogue = true, publish = "daily", share = 0.1, points = 32, per_key = 4 }]
                 """);
         PlanCommand command = new PlanCommand();
-        new CommandLine(command).parseArgs(Stream.concat(
-                Stream.of(events.toString(), "--config=" + config, "--catalogue=" + catalogue, "--write-config=" + work.resolve(output)),
-                Stream.of(options)).toArray(String[]::new));
+        new CommandLine(command)
+                .parseArgs(Stream.concat(
+                                Stream.of(
+                                        events.toString(),
+                                        "--config=" + config,
+                                        "--catalogue=" + catalogue,
+                                        "--write-config=" + work.resolve(output)),
+                                Stream.of(options))
+                        .toArray(String[]::new));
         assertThat(command.call()).isZero();
-        return SettingsToml.parse(Files.readString(work.resolve(output))).privacy().keys().getLast();
+        return SettingsToml.parse(Files.readString(work.resolve(output)))
+                .privacy()
+                .keys()
+                .getLast();
     }
 
     @Test
@@ -71,19 +84,22 @@ class AskTest {
 
     @Test
     void theSettingsAreNotWrittenOverTheCatalogue() {
-        assertThatThrownBy(() -> ask(200, "tracks.csv", "--ask=artist:1600:7d:10%")).hasMessageContaining("is an input file");
+        assertThatThrownBy(() -> ask(200, "tracks.csv", "--ask=artist:1600:7d:10%"))
+                .hasMessageContaining("is an input file");
         assertThat(catalogue).hasContent(CATALOGUE);
     }
 
     @Test
     void aFewListenersDecideNoCaps() {
-        assertThatThrownBy(() -> ask(3, "new.toml", "--ask=artist:1600:7d:10%")).hasMessageContaining("too few listeners");
+        assertThatThrownBy(() -> ask(3, "new.toml", "--ask=artist:1600:7d:10%"))
+                .hasMessageContaining("too few listeners");
     }
 
     @Test
     void aColumnThatTheCatalogueLacksIsNamed() throws IOException {
         Files.writeString(catalogue, "track,title\nt,Ember\n");
 
-        assertThatThrownBy(() -> ask(200, "new.toml", "--ask=artist:1600:7d:10%")).hasMessageContaining("has no column artist");
+        assertThatThrownBy(() -> ask(200, "new.toml", "--ask=artist:1600:7d:10%"))
+                .hasMessageContaining("has no column artist");
     }
 }

@@ -1,15 +1,15 @@
 package hushcount.cli.plan;
 
-import hushcount.privacy.Caps;
-import hushcount.privacy.Repeats;
-import hushcount.privacy.Rise;
-import hushcount.privacy.CapChooser;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import hushcount.fixtures.Lengthy;
 import hushcount.generator.Shape;
+import hushcount.privacy.CapChooser;
+import hushcount.privacy.Caps;
 import hushcount.privacy.Parameters;
+import hushcount.privacy.Repeats;
+import hushcount.privacy.Rise;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -45,10 +45,15 @@ class HeavyDayTest {
     @Test
     void aSampleTellsTheShareOfAHeavyAudienceWhoseCapsFit() {
         Shape shape = Shape.TIDEWELL.withListeners(6000).withRegions(1);
-        List<Parameters> fitting = List.of(Parameters.DEFAULT.withEpsilon(200).withCaps(new Caps(17_000, 78, 0, Repeats.EXACT)));
-        Outlook projected = Projection.of(Audience.generated(shape, 400_000), fitting).getFirst();
+        List<Parameters> fitting =
+                List.of(Parameters.DEFAULT.withEpsilon(200).withCaps(new Caps(17_000, 78, 0, Repeats.EXACT)));
+        Outlook projected =
+                Projection.of(Audience.generated(shape, 400_000), fitting).getFirst();
 
-        assertWithinRanges(Forecast.of(Audience.generated(shape, Integer.MAX_VALUE).sample(), 1, fitting, 1).getFirst(), projected);
+        assertWithinRanges(
+                Forecast.of(Audience.generated(shape, Integer.MAX_VALUE).sample(), 1, fitting, 1)
+                        .getFirst(),
+                projected);
         assertThat(projected.ofEstimates().isTooWideToTell()).isFalse();
     }
 
@@ -56,9 +61,13 @@ class HeavyDayTest {
     @Test
     void aFirstDayWhoseCapsRiseInMinutesIsForecastLikeADayThatStartsWithThem() {
         Audience audience = Audience.generated(Shape.TIDEWELL.withRegions(12), 2_000_000);
-        Outlook first = Projection.of(audience, List.of(CapChooser.firstDay(Parameters.DEFAULT))).getFirst();
+        Outlook first = Projection.of(audience, List.of(CapChooser.firstDay(Parameters.DEFAULT)))
+                .getFirst();
         List<Rise> rises = first.calibration().rises();
-        Outlook risen = Projection.of(audience, List.of(first.parameters().risen(rises.getLast().factor()))).getFirst();
+        Outlook risen = Projection.of(
+                        audience,
+                        List.of(first.parameters().risen(rises.getLast().factor())))
+                .getFirst();
 
         assertThat(first.forecast().usefulShare()).isCloseTo(risen.forecast().usefulShare(), withinPercentage(10));
     }

@@ -1,7 +1,5 @@
 package hushcount.cli.plan;
 
-import hushcount.privacy.KeptShare;
-import hushcount.server.settings.Settings;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -10,7 +8,9 @@ import static org.assertj.core.api.Assertions.within;
 import hushcount.cli.send.RefusalSamples;
 import hushcount.cli.send.Row;
 import hushcount.privacy.Calibration;
+import hushcount.privacy.KeptShare;
 import hushcount.privacy.Parameters;
+import hushcount.server.settings.Settings;
 import hushcount.server.settings.SettingsToml;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -91,7 +91,8 @@ class ProposalTest {
     void theProposedSettingsSayWhatTheirCapsKeepAndCanBeReadBack() throws IOException {
         Parameters proposed = ask("artist:8k:4d:1%").parameters();
         Settings usual = Settings.DEFAULT;
-        String written = SettingsToml.format(new Settings(proposed, usual.lateness(), usual.earliness(), 0, null, usual.watch()));
+        String written = SettingsToml.format(
+                new Settings(proposed, usual.lateness(), usual.earliness(), 0, null, usual.watch()));
 
         assertThat(proposed.keys().get(1).rule().kept()).endsWith(new KeptShare(8000, 1, 0));
         assertThat(SettingsToml.parse(written).privacy()).isEqualTo(proposed);

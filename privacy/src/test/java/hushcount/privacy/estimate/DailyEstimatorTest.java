@@ -39,7 +39,9 @@ class DailyEstimatorTest {
 
     @Test
     void aShareThatMayBeNearNothingGivesNoEstimate() {
-        assertThat(DailyEstimator.of(List.of(new KeptShare(1000, 0.2, 0.1)), Interval.ofRow(1000, 1)).withheld()).isTrue();
+        assertThat(DailyEstimator.of(List.of(new KeptShare(1000, 0.2, 0.1)), Interval.ofRow(1000, 1))
+                        .withheld())
+                .isTrue();
     }
 
     @Test
@@ -62,7 +64,9 @@ class DailyEstimatorTest {
                     Estimate week = IntStream.range(0, 7)
                             .mapToObj(_ -> estimate(Math.round(random.nextGaussian(share * (double) daily, NOISE))))
                             .reduce(Estimate.ZERO, Estimate::plus);
-                    return !week.saturated() && week.low(Interval.ofRow(0, NOISE)) <= 7 * daily && 7 * daily <= week.high();
+                    return !week.saturated()
+                            && week.low(Interval.ofRow(0, NOISE)) <= 7 * daily
+                            && 7 * daily <= week.high();
                 })
                 .count();
 

@@ -1,11 +1,10 @@
 package hushcount.server.settings;
 
-import hushcount.privacy.KeptShare;
-import java.util.Objects;
 import static java.util.Objects.requireNonNullElse;
 
 import hushcount.formats.Json;
 import hushcount.privacy.Caps;
+import hushcount.privacy.KeptShare;
 import hushcount.privacy.KeySpec;
 import hushcount.privacy.Publishing;
 import hushcount.privacy.Repeats;
@@ -14,6 +13,7 @@ import hushcount.privacy.RollupRule;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -52,13 +52,16 @@ final class RollupToml {
 
     /** The table names the caps that it was measured under, so that whoever changes them cannot leave it behind. */
     private static List<KeptShare> kept(TomlTable table, RollupCaps caps) {
-        List<KeptShare> kept = table.withMembers("kept", "count", "share", "stddev").tables("kept").stream().map(RollupToml::keptShare).toList();
+        List<KeptShare> kept = table.withMembers("kept", "count", "share", "stddev").tables("kept").stream()
+                .map(RollupToml::keptShare)
+                .toList();
         TomlTable under = table.withMembers("kept_under", "points", "per_key").table("kept_under");
         if (!kept.isEmpty()
                 && !(Objects.equals(under.positiveInteger("points", Caps.MAX_POINTS), caps.points())
                         && Objects.equals(under.positiveInteger("per_key", Caps.MAX_PER_KEY), caps.perKey()))) {
-            throw new IllegalArgumentException("kept holds only for the points and per_key in kept_under, and the rollup has others."
-                    + " Remove both settings, and let 'hushcount plan --ask' measure them again");
+            throw new IllegalArgumentException(
+                    "kept holds only for the points and per_key in kept_under, and the rollup has others."
+                            + " Remove both settings, and let 'hushcount plan --ask' measure them again");
         }
         return kept;
     }
@@ -122,7 +125,9 @@ final class RollupToml {
         if (!rule.kept().isEmpty()) {
             lines.add("kept_under = { points = " + own.points() + ", per_key = " + own.perKey() + " }");
             lines.add("kept = [");
-            rule.kept().forEach(row -> lines.add("  { count = " + row.count() + ", share = " + row.share() + ", stddev = " + row.stddev() + " },"));
+            rule.kept()
+                    .forEach(row -> lines.add("  { count = " + row.count() + ", share = " + row.share() + ", stddev = "
+                            + row.stddev() + " },"));
             lines.add("]");
         }
         return lines;

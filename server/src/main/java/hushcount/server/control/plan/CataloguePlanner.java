@@ -89,7 +89,10 @@ public final class CataloguePlanner {
             List<String> columns =
                     Stream.concat(rule.fromCatalogue().stream(), ids.stream()).toList();
             return new KeySpec(
-                    fields, rollup.share(), rollup.caps(), new RollupRule(columns, rule.where(), rule.publishing(), rule.kept()));
+                    fields,
+                    rollup.share(),
+                    rollup.caps(),
+                    new RollupRule(columns, rule.where(), rule.publishing(), rule.kept()));
         }
     }
 

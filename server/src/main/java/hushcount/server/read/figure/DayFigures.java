@@ -1,15 +1,15 @@
 package hushcount.server.read.figure;
 
-import hushcount.privacy.KeptShare;
-import hushcount.privacy.estimate.DailyEstimator;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Interval;
+import hushcount.privacy.KeptShare;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.PreferredKeys;
 import hushcount.privacy.Prices;
 import hushcount.privacy.Tallies;
 import hushcount.privacy.Timetable;
+import hushcount.privacy.estimate.DailyEstimator;
 import hushcount.privacy.estimate.Estimate;
 import hushcount.privacy.estimate.Estimator;
 import hushcount.privacy.estimate.Waypoints;
@@ -105,11 +105,17 @@ public final class DayFigures {
     }
 
     public Figure total(int key, int minute, Waypoints waypoints, long count) {
-        return figure(key, Interval.ofRow(count, stddev(key, minute, minute)), estimator -> estimator.total(minute - midnight, waypoints, count));
+        return figure(
+                key,
+                Interval.ofRow(count, stddev(key, minute, minute)),
+                estimator -> estimator.total(minute - midnight, waypoints, count));
     }
 
     public Figure change(int key, int since, int minute, long before, Waypoints waypoints, long count) {
-        return figure(key, Interval.ofChange(count - before, stddev(key, since, minute)), estimator -> estimator.change(since - midnight, minute - midnight, before, waypoints, count));
+        return figure(
+                key,
+                Interval.ofChange(count - before, stddev(key, since, minute)),
+                estimator -> estimator.change(since - midnight, minute - midnight, before, waypoints, count));
     }
 
     private Figure figure(int key, Interval published, Function<Estimator, Estimate> question) {
@@ -118,10 +124,16 @@ public final class DayFigures {
         }
         Group group = groups.get(key);
         if (group == null) {
-            List<KeptShare> kept = release.parameters().keys().get(KeyCodec.keyIndex(keys.get(key), 0)).rule().kept();
+            List<KeptShare> kept = release.parameters()
+                    .keys()
+                    .get(KeyCodec.keyIndex(keys.get(key), 0))
+                    .rule()
+                    .kept();
             return new Figure(published, kept.isEmpty() ? null : DailyEstimator.of(kept, published));
         }
-        return new Figure(published, estimators.estimate(
+        return new Figure(
+                published,
+                estimators.estimate(
                         group, estimator -> question.apply(estimator.atPrice(prices.stepOf(keys.get(key))))));
     }
 
