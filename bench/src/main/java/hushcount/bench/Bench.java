@@ -5,6 +5,7 @@ import hushcount.bench.accuracy.EstimatesBenchmark;
 import hushcount.bench.accuracy.ListingBenchmark;
 import hushcount.bench.accuracy.QuestionsBenchmark;
 import hushcount.bench.accuracy.ReplayedBenchmark;
+import hushcount.bench.accuracy.ReplayedRollupsBenchmark;
 import hushcount.bench.audit.AuditBenchmark;
 import hushcount.bench.audit.LookUpTiming;
 import hushcount.bench.client.ClientBenchmark;
@@ -45,6 +46,7 @@ import picocli.CommandLine.ScopeType;
             EstimatesBenchmark.class,
             ListingBenchmark.class,
             ReplayedBenchmark.class,
+            ReplayedRollupsBenchmark.class,
             FaultsBenchmark.class,
             FleetBenchmark.class,
             GeneratorBenchmark.class,

@@ -6,9 +6,11 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Chooses a day's known keys: those whose names are public before it starts. Naming one betrays no listener, so it is
@@ -143,7 +145,11 @@ public final class KnownKeys {
         if (parameters.caps().canHavePrices()
                 && hasMainKeyOf(before)
                 && fieldsOf(0).contains(itemField)) {
-            cross(0, listedItems(), listedMarkets(0), (key, _) -> lookUp.accept(key));
+            // On a heavy day the largest crossings are all listed, and would use up the look-ups.
+            crossings(0, listedItems(), listedMarkets(0))
+                    .filter(priceChooser.addedSoFar().negate())
+                    .limit(mostCrossings())
+                    .forEach(lookUp);
         }
     }
 
@@ -210,7 +216,9 @@ public final class KnownKeys {
             if (fieldsOf(keyIndex).contains(itemField)
                     && !parameters.keys().get(keyIndex).standsAlone()) {
                 List<Ranked<List<String>>> markets = listedMarkets(keyIndex);
-                cross(keyIndex, items, markets, sink);
+                crossings(keyIndex, items, markets)
+                        .limit(mostCrossings())
+                        .forEach(key -> sink.key(key, ladder.thresholdWithoutPast()));
                 List<String> newest = releases.subList(0, Math.min(releases.size(), MOST_IN_SET));
                 List<Ranked<List<String>>> first = largestThatFit(markets, newest);
                 double tests = Math.max(1.0, (double) TESTS * newest.size() * first.size());
@@ -235,24 +243,26 @@ public final class KnownKeys {
     }
 
     /** Listed items in listed markets, in the order of the product of their sizes. */
-    private void cross(int keyIndex, List<Ranked<String>> items, List<Ranked<List<String>>> markets, Sink sink) {
+    private Stream<byte[]> crossings(int keyIndex, List<Ranked<String>> items, List<Ranked<List<String>>> markets) {
         PriorityQueue<Crossing> next =
                 new PriorityQueue<>(Comparator.comparingDouble(Crossing::size).reversed());
         for (int market = 0; market < markets.size() && !items.isEmpty(); market++) {
             next.add(new Crossing(0, market, items.getFirst().size * markets.get(market).size));
         }
-        long listed = rows.stream().mapToLong(PriorityQueue::size).sum();
-        for (long left = Math.min(MOST_IN_SET, CROSSINGS_PER_ROW * listed); left > 0 && !next.isEmpty(); left--) {
-            Crossing largest = next.remove();
+        return Stream.generate(next::poll).takeWhile(Objects::nonNull).map(largest -> {
             Ranked<List<String>> market = markets.get(largest.market);
-            sink.key(
-                    encode(keyIndex, items.get(largest.item).value, market.value),
-                    ladderOf(keyIndex).thresholdWithoutPast());
             int item = largest.item + 1;
             if (item < items.size()) {
                 next.add(new Crossing(item, largest.market, items.get(item).size * market.size));
             }
-        }
+            return encode(keyIndex, items.get(largest.item).value, market.value);
+        });
+    }
+
+    private long mostCrossings() {
+        return Math.min(
+                MOST_IN_SET,
+                CROSSINGS_PER_ROW * rows.stream().mapToLong(PriorityQueue::size).sum());
     }
 
     /** Those of the main key and of every rollup. */

@@ -3,6 +3,7 @@ package hushcount.privacy;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 
@@ -38,8 +39,8 @@ public final class PriceChooser {
     // Keys are sorted into classes by the logarithm of their count.
     private static final int CLASSES_PER_DOUBLING = 4;
     private static final int CLASSES = 40 * CLASSES_PER_DOUBLING;
-    private static final int CLASS_SHIFT = 16;
-    private static final long CLASS_MASK = 0xFFFFL << CLASS_SHIFT;
+    private static final int IGNORED_BITS_SHIFT = 16;
+    private static final long CLASS_MASK = 0xFFFF;
 
     /**
      * A day's prices.
@@ -54,7 +55,7 @@ public final class PriceChooser {
     @SuppressWarnings("ArrayRecordComponent") // Never compared.
     private record Ladder(int[] steps, double meanPrice, double usefulEvents) {}
 
-    /** Each key's hash, with its class in the bits that the table ignores. */
+    /** Each key's hash, turned so that the bits which the table ignores are the lowest. Those hold its class. */
     private long[] keys = new long[1024];
 
     private int keyCount;
@@ -70,9 +71,25 @@ public final class PriceChooser {
         if (keyCount == keys.length) {
             keys = Arrays.copyOf(keys, 2 * keyCount);
         }
-        keys[keyCount++] = (Prices.hash(key, 0, key.length) & ~CLASS_MASK) | (long) sizeClass << CLASS_SHIFT;
+        keys[keyCount++] = entryOf(key, sizeClass);
         keysByClass[sizeClass]++;
         eventsByClass[sizeClass] += (double) count;
+    }
+
+    /** Tells whether a key is among those that have been added by now. More may be added while it is in use. */
+    Predicate<byte[]> addedSoFar() {
+        // With its class as the lowest bits, a key can be found without knowing its class.
+        int sorted = keyCount;
+        Arrays.sort(keys, 0, sorted);
+        return key -> {
+            long wanted = entryOf(key, 0);
+            int found = Arrays.binarySearch(keys, 0, sorted, wanted);
+            return found >= 0 || (~found < sorted && (keys[~found] & ~CLASS_MASK) == wanted);
+        };
+    }
+
+    private static long entryOf(byte[] key, int sizeClass) {
+        return (Long.rotateRight(Prices.hash(key, 0, key.length), IGNORED_BITS_SHIFT) & ~CLASS_MASK) | sizeClass;
     }
 
     /**
@@ -171,9 +188,9 @@ public final class PriceChooser {
     private Prices tableOf(Ladder ladder) {
         Prices.Builder table = new Prices.Builder(pricedKeys(ladder));
         for (int key = 0; key < keyCount; key++) {
-            int step = ladder.steps[(int) ((keys[key] & CLASS_MASK) >>> CLASS_SHIFT)];
+            int step = ladder.steps[(int) (keys[key] & CLASS_MASK)];
             if (step > 0) {
-                table.add(keys[key], step);
+                table.add(Long.rotateLeft(keys[key], IGNORED_BITS_SHIFT), step);
             }
         }
         return table.build();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import hushcount.privacy.noise.Publisher;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -138,6 +139,27 @@ class KnownKeysTest {
                 .hasSizeBetween(800, 900)
                 .containsKeys("0[t0, r99]", "0[t99, r0]", "0[t99, r99]")
                 .doesNotContainKey("0[t98, r99]");
+    }
+
+    /** As on a heavy day, where the largest crossings are all listed, and are more than may be looked up. */
+    @Test
+    void lookUpsForPricesPassOverTheListedKeys() {
+        Parameters day = Parameters.DEFAULT.withCaps(
+                CapChooser.firstDay(Parameters.DEFAULT).caps().withoutRises());
+        Calibration before = Calibration.of(day);
+        KnownKeys known = new KnownKeys(day, "track");
+        for (int track = 0; track < KnownKeys.MOST_IN_SET; track++) {
+            known.addListed(before, key(0, "t" + track, "US"), 1_000_000 - track);
+        }
+        known.addListed(before, key(0, "t0", "DE"), 1_000_000);
+        List<List<String>> lookedUp = new ArrayList<>();
+        known.forEachToLookUp(before, key -> {
+            lookedUp.add(KeyCodec.decode(key));
+            known.addUnlisted(before, key, 1000);
+        });
+
+        assertThat(lookedUp).hasSize(KnownKeys.MOST_IN_SET - 2).allMatch(key -> key.contains("DE"));
+        assertThat(lookedUp.getFirst()).containsExactly("t1", "DE");
     }
 
     @Test

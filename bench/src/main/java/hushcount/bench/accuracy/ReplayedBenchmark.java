@@ -48,11 +48,8 @@ public final class ReplayedBenchmark implements Callable<Integer> {
         Shape shape =
                 Objects.requireNonNull(Shape.NAMED.get(shapeName), () -> "the shapes are " + Shape.NAMED.keySet());
         Model model = new Model(shape.withListeners(listeners), seed);
-        Path work = Files.createTempDirectory("hushcount-replayed");
-        try {
-            compare(model, ReplayedDays.run(model, days, epsilon, work)).print();
-        } finally {
-            Directories.deleteTree(work);
+        try (Replay replay = new Replay()) {
+            compare(model, ReplayedDays.run(model, days, epsilon, replay)).print();
         }
         return 0;
     }

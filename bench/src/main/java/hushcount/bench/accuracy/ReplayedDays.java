@@ -24,60 +24,22 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
 
 /** What {@code hushcount replay} wrote for some generated days. */
-record ReplayedDays(Path releases) {
-    private static final LocalDate FIRST_DAY = LocalDate.of(2026, 3, 2);
-
+record ReplayedDays(Replay replay) {
     /** It shares no factor with the 32 minutes between anchors, so every phase of the noise is scored. */
     private static final int EVERY_MINUTES = 15;
 
     /** A listed key's estimate in one release. One that is null is -1, and an interval without an upper end has the largest. */
     private record Row(int minute, long estimate, long low, long high) {}
 
-    /** Replays the model's first days at the default settings. Each event is dated when it arrives. */
-    static ReplayedDays run(Model model, int days, double epsilon, Path work) throws IOException, InterruptedException {
-        Path config = Files.writeString(work.resolve("settings.toml"), "privacy.epsilon = " + epsilon);
-        Path releases = work.resolve("releases");
-        List<String> command = new ArrayList<>();
-        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-        command.addAll(List.of(
-                "-Xmx1g",
-                "--enable-native-access=ALL-UNNAMED",
-                "-Dhushcount.root=" + System.getProperty("hushcount.root")));
-        command.addAll(List.of("-cp", System.getProperty("java.class.path"), Main.class.getName()));
-        command.addAll(List.of("replay", "-", "--test", "--time-unit=ms", "--config=" + config, "--out=" + releases));
-        command.addAll(List.of(
-                "--every=" + EVERY_MINUTES + "m", "--from=" + FIRST_DAY, "--to=" + FIRST_DAY.plusDays(days - 1L)));
-        Process replay = new ProcessBuilder(command)
-                .redirectOutput(Redirect.DISCARD)
-                .redirectError(Redirect.INHERIT)
-                .start();
-        try (Writer events = replay.outputWriter(UTF_8)) {
-            events.write("event_id,user,track,region,time\n");
-            for (int day = 0; day < days; day++) {
-                write(model, day, events);
-            }
-        }
-        if (replay.waitFor() != 0) {
-            throw new IOException("the replay ended with exit code " + replay.exitValue());
-        }
-        return new ReplayedDays(releases);
-    }
-
-    private static void write(Model model, int day, Writer out) throws IOException {
-        long midnight =
-                FIRST_DAY.plusDays(day).atStartOfDay(ZoneOffset.UTC).toInstant().toEpochMilli();
-        ListenerDay events = new ListenerDay(model.onDay(day));
-        for (int listener = 0; listener < model.shape().listeners(); listener++) {
-            int size = events.load(listener);
-            for (int event = 0; event < size; event++) {
-                out.write(day + "-" + listener + "-" + event + "," + listener + "," + events.track(event) + ","
-                        + events.region() + "," + (midnight + events.millisOfDay(event)) + "\n");
-            }
-        }
+    /** Replays the model's first days at the default settings. */
+    static ReplayedDays run(Model model, int days, double epsilon, Replay replay) throws IOException, InterruptedException {
+        Path config = Files.writeString(replay.file("settings.toml"), "privacy.epsilon = " + epsilon);
+        replay.run(IntStream.range(0, days).mapToObj(model::onDay).toList(), Integer::toString, "--config=" + config, "--every=" + EVERY_MINUTES + "m");
+        return new ReplayedDays(replay);
     }
 
     /** Holds a day's releases against the raw counts that its simulation has. */
@@ -102,30 +64,19 @@ record ReplayedDays(Path releases) {
                 .stream()
                 .reduce(UsefulShare::merge)
                 .orElseThrow();
-        JsonNode plan = Json.MAPPER
-                .readTree(releases.resolve("replay.json"))
-                .required("days")
-                .required(day);
         return new Figures()
                 .put("useful_share", share.of(truth))
                 .put("right_share", share.rightShare())
                 .put("coverage", covered.doubleValue() / Math.max(1, rows.doubleValue()))
                 .put("keys_listed", byKey.size())
-                .put("caps", plan.required("caps"));
+                .put("caps", replay.capsOf(day));
     }
 
     private Map<Long, List<Row>> read(int day) throws IOException {
         int releasesInDay = Tree.MINUTES / EVERY_MINUTES;
-        List<Path> files;
-        try (Stream<Path> all = Files.list(releases)) {
-            files = all.filter(file -> file.toString().endsWith(".ndjson"))
-                    .sorted()
-                    .toList();
-        }
         Map<Long, List<Row>> byKey = new HashMap<>();
         for (int release = 0; release < releasesInDay; release++) {
-            for (String line : Files.readAllLines(files.get(day * releasesInDay + release))) {
-                JsonNode row = Json.MAPPER.readTree(line);
+            for (JsonNode row : replay.rowsOf(day * releasesInDay + release)) {
                 long key = GeneratedPopulation.key(
                         row.required("track").asInt(), row.required("region").asInt());
                 byKey.computeIfAbsent(key, _ -> new ArrayList<>())

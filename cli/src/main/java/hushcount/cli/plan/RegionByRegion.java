@@ -53,20 +53,21 @@ public final class RegionByRegion {
      */
     public static PlannedDay dayAfter(Model model, double mostEvents, int sampleEvents, Parameters today, long seed) {
         Map<Long, Long> listed = new TreeMap<>();
+        Map<Long, Long> unlisted = new TreeMap<>();
         RegionRange.of(model, mostEvents)
-                .forEach(range -> addListed(
+                .forEach(range -> addPublished(
                         range,
                         new Trial(today, range.sample(), seed),
                         model.shape().tracks(),
-                        listed));
+                        listed, unlisted));
         Audience audience = Audience.generated(model, sampleEvents);
         Trial everyone = Trial.run(Calibration.of(today), audience.sample(), audience.scale(), seed);
         return PlannedDay.after(
-                everyone, audience.scale(), listed, Map.of(), everyone.dayAfter(audience.scale()), List.of());
+                everyone, audience.scale(), listed, unlisted, everyone.dayAfter(audience.scale()), List.of());
     }
 
-    /** Takes the keys that are over the threshold when the next day is planned. */
-    private static void addListed(RegionRange range, Trial trial, int tracks, Map<Long, Long> listed) {
+    /** Takes the counts from which the next day is planned, of the keys that have at least as many events as their noise. */
+    private static void addPublished(RegionRange range, Trial trial, int tracks, Map<Long, Long> listed, Map<Long, Long> unlisted) {
         AtomicIntegerArray byTrack = new AtomicIntegerArray(tracks);
         range.sample().forEachDiary(() -> byTrack, (_, diary) -> {
             boolean[] counted = new boolean[diary.size()];
@@ -80,19 +81,18 @@ public final class RegionByRegion {
         });
         Publisher publisher = new Publisher(trial.plan());
         long threshold = trial.plan().calibration().threshold(0, Activity.MINUTE);
+        double noise = trial.plan().calibration().stddev(0, Activity.MINUTE);
         int regions = range.scales().size();
         for (int region = 0; region < regions; region++) {
             // The first region's prices will serve the whole range, so it gets the size of the middle one.
             double scale = range.scales().get((region + regions / 2) % regions);
             for (int track = 0; track < tracks; track++) {
                 long exact = Math.round(scale * byTrack.get(track));
-                if (2 * exact >= threshold) {
+                if ((double) exact >= noise) {
                     long key = GeneratedPopulation.key(track, range.first() + region);
                     byte[] name = trial.nameOf(key);
                     long count = publisher.publish(name, 0, name.length, Activity.MINUTE, exact);
-                    if (count >= threshold) {
-                        listed.put(key, count);
-                    }
+                    (count >= threshold ? listed : unlisted).put(key, count);
                 }
             }
         }

@@ -1,6 +1,7 @@
 package hushcount.cli.plan;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +12,8 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
@@ -19,7 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
 
-/** The files that {@code plan --ask} reads and writes. Each listener plays one track eight times. */
+/** The files that {@code plan --ask} reads and writes. Unless a test says otherwise, each listener plays one track eight times. */
 class AskTest {
     private static final String CATALOGUE = "track,artist\nt,Ada\n";
 
@@ -33,14 +36,15 @@ class AskTest {
         catalogue = Files.writeString(work.resolve("tracks.csv"), CATALOGUE);
     }
 
-    /** Returns the rollup as it was written. */
     private KeySpec ask(int listeners, String output, String... options) throws IOException {
+        return ask(IntStream.range(0, 8 * listeners).mapToObj(event -> "u" + event / 8 + ",t"), output, options);
+    }
+
+    /** Each play is a listener and a track. Returns the rollup as it was written. */
+    private KeySpec ask(Stream<String> plays, String output, String... options) throws IOException {
         Path events = Files.write(
                 work.resolve("day.csv"),
-                Stream.concat(
-                                Stream.of("user,track,region,time"),
-                                IntStream.range(0, 8 * listeners)
-                                        .mapToObj(event -> "u" + event / 8 + ",t,US,2026-03-06T05:00:00Z"))
+                Stream.concat(Stream.of("user,track,region,time"), plays.map(play -> play + ",US,2026-03-06T05:00:00Z"))
                         .toList());
         Path config = Files.writeString(work.resolve("old.toml"), """
                 watch.share = 0.5
@@ -74,6 +78,24 @@ class AskTest {
         assertThat(rollup.share()).isEqualTo(0.1);
         assertThat(rollup.caps().perKey()).isEqualTo(4);
         assertThat(rollup.rule().kept()).endsWith(new KeptShare(800, 0.5, 0.04));
+    }
+
+    @Test
+    void aBotThatLoopsOneArtistDoesNotPassForWhatTheCapsTakeFromAll() throws IOException {
+        List<String> tracks = new ArrayList<>(List.of("track,artist"));
+        List<String> plays = new ArrayList<>(nCopies(3000, "bot,t0"));
+        for (int artist = 0; artist < 100; artist++) {
+            tracks.add("t" + artist + ",Artist " + artist);
+            for (int fan = 0; fan < 10; fan++) {
+                plays.addAll(nCopies(2, "u" + artist + "-" + fan + ",t" + artist));
+            }
+        }
+        Files.write(catalogue, tracks);
+
+        // The caps keep 40% of all these plays together, and every play of 99 artists.
+        assertThat(ask(plays.stream(), "new.toml", "--ask=artist:20:7d:10%", "--measure-only").rule().kept())
+                .extracting(KeptShare::share)
+                .containsExactly(1.0);
     }
 
     @Test
