@@ -72,7 +72,8 @@ final class Replay implements AutoCloseable {
         for (int listener = 0; listener < model.shape().listeners(); listener++) {
             int size = events.load(listener);
             for (int event = 0; event < size; event++) {
-                out.write(day + "-" + listener + "-" + event + "," + listener + "," + trackIds.apply(events.track(event))
+                out.write(day + "-" + listener + "-" + event + "," + listener + ","
+                        + trackIds.apply(events.track(event))
                         + "," + events.region() + "," + events.type(event).text() + ","
                         + (midnight + events.millisOfDay(event)) + "\n");
             }
@@ -90,12 +91,16 @@ final class Replay implements AutoCloseable {
     }
 
     private static List<JsonNode> rowsIn(Path folder, int release) throws IOException {
-        return Files.readAllLines(namedWith(folder, ".ndjson").get(release)).stream().map(Json.MAPPER::readTree).toList();
+        return Files.readAllLines(namedWith(folder, ".ndjson").get(release)).stream()
+                .map(Json.MAPPER::readTree)
+                .toList();
     }
 
     private static List<Path> namedWith(Path folder, String part) throws IOException {
         try (Stream<Path> all = Files.list(folder)) {
-            return all.filter(each -> each.getFileName().toString().contains(part)).sorted().toList();
+            return all.filter(each -> each.getFileName().toString().contains(part))
+                    .sorted()
+                    .toList();
         }
     }
 

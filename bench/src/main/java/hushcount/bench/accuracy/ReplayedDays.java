@@ -1,24 +1,15 @@
 package hushcount.bench.accuracy;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import hushcount.bench.Figures;
-import hushcount.cli.Main;
 import hushcount.cli.plan.GeneratedPopulation;
 import hushcount.cli.plan.KeyDay;
 import hushcount.cli.plan.Simulation;
 import hushcount.cli.plan.UsefulShare;
-import hushcount.formats.Json;
-import hushcount.generator.ListenerDay;
 import hushcount.generator.Model;
 import hushcount.privacy.Tree;
 import java.io.IOException;
-import java.io.Writer;
-import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.LocalDate;
-import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -36,9 +27,14 @@ record ReplayedDays(Replay replay) {
     private record Row(int minute, long estimate, long low, long high) {}
 
     /** Replays the model's first days at the default settings. */
-    static ReplayedDays run(Model model, int days, double epsilon, Replay replay) throws IOException, InterruptedException {
+    static ReplayedDays run(Model model, int days, double epsilon, Replay replay)
+            throws IOException, InterruptedException {
         Path config = Files.writeString(replay.file("settings.toml"), "privacy.epsilon = " + epsilon);
-        replay.run(IntStream.range(0, days).mapToObj(model::onDay).toList(), Integer::toString, "--config=" + config, "--every=" + EVERY_MINUTES + "m");
+        replay.run(
+                IntStream.range(0, days).mapToObj(model::onDay).toList(),
+                Integer::toString,
+                "--config=" + config,
+                "--every=" + EVERY_MINUTES + "m");
         return new ReplayedDays(replay);
     }
 

@@ -66,8 +66,8 @@ public final class ReplayedRollupsBenchmark implements Callable<Integer> {
         Calibration calibration = Calibration.of(settings.watch().addTo(settings.privacy(), "track"));
         int day = Math.toIntExact(Replay.FIRST_DAY.toEpochDay());
         Model model = new Model(Shape.TIDEWELL_FANS.withListeners(listeners), seed).onDay(day);
-        RollupSample sample =
-                new RollupSample(model, day, calibration, IntStream.range(0, listeners).toArray());
+        RollupSample sample = new RollupSample(
+                model, day, calibration, IntStream.range(0, listeners).toArray());
         try (Replay replay = new Replay()) {
             Path catalogue = replay.file("catalogue.csv");
             try (Writer lines = Files.newBufferedWriter(catalogue)) {
@@ -89,7 +89,7 @@ public final class ReplayedRollupsBenchmark implements Callable<Integer> {
 
     /** A generated catalogue has names such as "Artist 7". */
     private static Map<Integer, JsonNode> byNumber(Replay replay, String field) throws IOException {
- return replay.rowsOf(field, 0).stream()
+        return replay.rowsOf(field, 0).stream()
                 .collect(Collectors.toMap(
                         row -> Integer.parseInt(row.required(field).asString().substring(field.length() + 1)),
                         row -> row));
@@ -104,7 +104,8 @@ public final class ReplayedRollupsBenchmark implements Callable<Integer> {
             if (events.counted().doubleValue() >= least) {
                 JsonNode row = rows.get(number);
                 if (row == null) {
-                    throw new IllegalStateException("the replay does not list key " + number + " of rollup " + keyIndex);
+                    throw new IllegalStateException(
+                            "the replay does not list key " + number + " of rollup " + keyIndex);
                 }
                 keys.add(new Key(events, row));
             }

@@ -59,7 +59,8 @@ public final class RegionByRegion {
                         range,
                         new Trial(today, range.sample(), seed),
                         model.shape().tracks(),
-                        listed, unlisted));
+                        listed,
+                        unlisted));
         Audience audience = Audience.generated(model, sampleEvents);
         Trial everyone = Trial.run(Calibration.of(today), audience.sample(), audience.scale(), seed);
         return PlannedDay.after(
@@ -67,7 +68,8 @@ public final class RegionByRegion {
     }
 
     /** Takes the counts from which the next day is planned, of the keys that have at least as many events as their noise. */
-    private static void addPublished(RegionRange range, Trial trial, int tracks, Map<Long, Long> listed, Map<Long, Long> unlisted) {
+    private static void addPublished(
+            RegionRange range, Trial trial, int tracks, Map<Long, Long> listed, Map<Long, Long> unlisted) {
         AtomicIntegerArray byTrack = new AtomicIntegerArray(tracks);
         range.sample().forEachDiary(() -> byTrack, (_, diary) -> {
             boolean[] counted = new boolean[diary.size()];

@@ -109,6 +109,16 @@ public final class Trial implements Bounding {
         return (int) (cached % Prices.STEPS);
     }
 
+    /** By event. In a loop of their own, the look-ups' waits for memory overlap. */
+    private int[] priceStepsOf(Diary diary) {
+        int[] steps = new int[diary.size()];
+        for (int event = 0; event < steps.length; event++) {
+            int first = diary.firstOnKey(event);
+            steps[event] = first == event ? priceStepOf(diary.key(event)) : steps[first];
+        }
+        return steps;
+    }
+
     @Override
     public void bound(Diary diary, int[] keyStates, boolean[] counted) {
         Admission admission = admissions.get();
@@ -117,6 +127,7 @@ public final class Trial implements Bounding {
         long listenerHash = diary.listenerHash();
         Recorder recorder = new Recorder();
         int[] mainStates = followed == 0 ? keyStates : new int[diary.size()];
+        int[] priceSteps = priceStepsOf(diary);
         CountedPlays[] exact = new CountedPlays[exactKeys.length];
         Arrays.setAll(exact, place -> new CountedPlays(diary, exactKeys[place]));
         for (int event = 0; event < diary.size(); event++) {
@@ -127,7 +138,7 @@ public final class Trial implements Bounding {
             admission.keyStates[0] = mainStates[diary.firstOnMainKey(event)];
             admission.keyStates[followed] = keyStates[diary.firstOnKey(event)];
             for (CountedPlays plays : exact) {
-                plays.showTo(admission, event, priceStepOf(diary.key(event)));
+                plays.showTo(admission, event, priceSteps[event]);
             }
 
             recorder.minute = minute;

@@ -93,7 +93,9 @@ class AskTest {
         Files.write(catalogue, tracks);
 
         // The caps keep 40% of all these plays together, and every play of 99 artists.
-        assertThat(ask(plays.stream(), "new.toml", "--ask=artist:20:7d:10%", "--measure-only").rule().kept())
+        assertThat(ask(plays.stream(), "new.toml", "--ask=artist:20:7d:10%", "--measure-only")
+                        .rule()
+                        .kept())
                 .extracting(KeptShare::share)
                 .containsExactly(1.0);
     }
