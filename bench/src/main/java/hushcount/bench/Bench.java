@@ -9,6 +9,7 @@ import hushcount.bench.accuracy.ReplayedRollupsBenchmark;
 import hushcount.bench.audit.AuditBenchmark;
 import hushcount.bench.audit.LookUpTiming;
 import hushcount.bench.client.ClientBenchmark;
+import hushcount.bench.connector.ConnectorBenchmark;
 import hushcount.bench.counter.CounterBenchmark;
 import hushcount.bench.day.DayBenchmark;
 import hushcount.bench.faults.FaultsBenchmark;
@@ -40,6 +41,7 @@ import picocli.CommandLine.ScopeType;
             // One a line.
             CounterBenchmark.class,
             ClientBenchmark.class,
+            ConnectorBenchmark.class,
             AccuracyBenchmark.class,
             AuditBenchmark.class,
             DayBenchmark.class,

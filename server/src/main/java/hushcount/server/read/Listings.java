@@ -144,6 +144,7 @@ public final class Listings {
         }
         Optional<Stream<Reading>> merged =
                 n <= CounterReader.MOST_TOP_ROWS ? charts.largest(stop, filter, n) : Optional.empty();
+        merged.ifPresent(_ -> room.takeShortTurn());
         return merged.orElseGet(() -> rankedByCounters(stop, selection, filter, n));
     }
 
@@ -221,7 +222,7 @@ public final class Listings {
             for (List<String> group : groupsOf.apply(reading)) {
                 Sum sum = sums.computeIfAbsent(group, _ -> {
                     room.reserve(Sum.HEAP_BYTES + heapBytesOf(group));
-                    return new Sum(figures, stop);
+                    return new Sum(figures, stop, release);
                 });
                 if (!searchChoosesGroups) {
                     sum.add(reading);
@@ -398,7 +399,7 @@ public final class Listings {
     }
 
     private static RowLayout layout(Stop stop, KeyFilter filter, Set<Extra> extras) {
-        return new RowLayout(stop.release(), Set.of(filter.keyIndex()), extras, Stop.daysOf(List.of(stop)));
+        return new RowLayout(stop.release(), Set.of(filter.keyIndex()), extras, List.of(stop));
     }
 
     private static Map<String, String> summary(Release release) {

@@ -261,6 +261,19 @@ class LabelsWeekIT {
     }
 
     @Test
+    void totalsFromEachReleaseCoverTheSameTime() {
+        Cli.Run totals = run("get --first 7d --format json", "album=Low Tide", "--with", "High Noon");
+        JsonNode older = run("get --minute 2026-03-06T00:59:00Z --since 73h --format json", "album=High Noon")
+                .json();
+
+        assertThat(totals.json().required("rows"))
+                .map(row -> row.required("minutes_since_release").asInt())
+                .containsExactly(73 * 60, 73 * 60);
+        assertThat(totals.json().at("/rows/1/figure")).isIn(older.get("change_estimate"), older.get("change"));
+        assertThat(totals.err()).contains("Low Tide has been out for only");
+    }
+
+    @Test
     void firstPlaysAreComparedDaysAfterTheirWatch() {
         JsonNode rows = run("get --first 2h --per 1h --format json", "album=Low Tide", "first_plays_since=release")
                 .json()
@@ -273,6 +286,12 @@ class LabelsWeekIT {
                 .json();
         assertThat(rows).hasSize(2);
         assertThat(rows.get(0).get("figure")).isEqualTo(hour.get("count"));
+        assertThat(run("get --first 48h", "album=Low Tide", "first_plays_since=release")
+                        .ok())
+                .contains("counted_until", "2026-03-06T07:07:00Z");
+        assertThat(run("get --first 4h --per 1h", "album=Low Tide", "first_plays_since=release")
+                        .ok())
+                .containsPattern("3h to 4h +Low Tide +unwatched");
     }
 
     @Test
