@@ -1,5 +1,6 @@
 package hushcount.bench.flink;
 
+import java.util.concurrent.TimeUnit;
 import hushcount.bench.Processes;
 import hushcount.bench.speed.FlinkOrder;
 import hushcount.bench.speed.LagWatch;
@@ -100,9 +101,11 @@ public final class ConnectorTrial {
                         connectors.stream().map(Process::toHandle))
                 .toList());
         int threads = LoadDriver.threadsFor(workload.eventsPerSecond());
-        try (LoadDriver driver =
-                LoadDriver.start(traffic, Share.ALL, threads, begin, () -> jsonSender(topic, traffic.model()))) {
-            Window window = Window.measure(driver, workload, ours);
+        Headroom headroom = new Headroom(topic);
+CompletableFuture<Long> doneAtStart = committedAfter(Workload.WARM_UP, topic);
+CompletableFuture<Long> doneAtEnd = committedAfter(workload.end(), topic);
+try (LoadDriver driver = LoadDriver.start(traffic, Share.ALL, threads, begin, () -> jsonSender(topic, headroom, traffic.model()))) {
+Window window = Window.measure(driver, workload, ours);
             long produced = driver.score().acknowledged();
             long unread = produced - topic.committedByConnector();
             boolean caughtUp = Deadline.after(PATIENCE).await(() -> topic.committedByConnector() == produced);
@@ -115,17 +118,47 @@ public final class ConnectorTrial {
             if (!caughtUp || counted != produced) {
                 throw new Failure("of %,d events the cluster counted %,d".formatted(produced, counted));
             }
-            // What the connectors had not finished by the end was not paid for in the measured minutes.
-            double judged = window.score().acknowledged() - unread;
+            // The producer may be seconds ahead of what the measured minutes have paid for.
+long judged = doneAtEnd.join() - doneAtStart.join();
             window.figures()
                     .put("events_per_cpu_s", judged / (window.serverCpu().toNanos() / 1e9))
-                    .put("unread_at_end", unread)
+                    .put("acknowledged_per_s", window.score().perSecond(judged)).put("unread_at_end", unread)
                     .put("max_lag_s", Collections.max(lags.seconds()))
                     .print();
         }
     }
 
-    private static Sender jsonSender(Feed topic, Model model) {
+    private static CompletableFuture<Long> committedAfter(Duration wait, KafkaFeed topic) {
+return CompletableFuture.supplyAsync(topic::committedByConnector, CompletableFuture.delayedExecutor(wait.toNanos(), TimeUnit.NANOSECONDS));
+}
+
+/** Holds the producer back when the cluster is slower, as the Java client would. Or the brokers would delete unread records. */
+private static final class Headroom {
+/** All of it may be in the partitions of one connector. */
+private static final long MOST_UNREAD_BYTES = KafkaFeed.RETAINED_BYTES / 4;
+
+private final KafkaFeed topic;
+private long offered;
+private long committed;
+
+Headroom(KafkaFeed topic) { this.topic = topic; }
+
+/** All records have the same length. */
+synchronized void await(int records, int recordBytes) {
+offered += records;
+long needed = offered - MOST_UNREAD_BYTES / recordBytes;
+if (committed < needed && !Deadline.after(PATIENCE).await(() -> hasCommitted(needed))) {
+throw new Failure("the connectors have stopped committing");
+}
+}
+
+private synchronized boolean hasCommitted(long records) {
+committed = topic.committedByConnector();
+return committed >= records;
+}
+}
+
+private static Sender jsonSender(Feed topic, Headroom headroom, Model model) {
         EventLines lines = new EventLines(model, EventLines.Format.NDJSON);
         List<byte[]> records = new ArrayList<>();
         return new Sender() {
@@ -138,7 +171,8 @@ public final class ConnectorTrial {
             public CompletableFuture<Verdicts> send() throws InterruptedException {
                 byte[][] batch = records.toArray(byte[][]::new);
                 records.clear();
-                return topic.offerAsCounted(batch);
+                headroom.await(batch.length, lines.lineLength());
+return topic.offerAsCounted(batch);
             }
         };
     }

@@ -36,6 +36,11 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
 final class KafkaFeed implements Feed {
     private static final int BROKERS = 3;
     private static final int PARTITIONS = 6;
+    private static final long PARTITION_BYTES = 512 << 20;
+
+    /** The brokers delete what is older, whether or not it was read. At full speed that is a quarter of a minute. */
+    static final long RETAINED_BYTES = PARTITIONS * PARTITION_BYTES;
+
     private static final Duration START_PATIENCE = Duration.ofMinutes(2);
     private static final String TOPIC = "events";
     private static final String GROUP = "hushcount";
@@ -91,8 +96,8 @@ final class KafkaFeed implements Feed {
                 controller.quorum.voters=%s
                 log.dirs=%s
                 min.insync.replicas=2
-                log.segment.bytes=134217728
-                log.retention.bytes=536870912
+                log.segment.bytes=%d
+                log.retention.bytes=%d
                 log.retention.check.interval.ms=5000
                 log.segment.delete.delay.ms=1000
                 """.formatted(
@@ -100,7 +105,7 @@ final class KafkaFeed implements Feed {
                         address(broker, 0),
                         address(broker, 1),
                         list(n -> n + "@" + address(n, 1)),
-                        home.resolve("data")));
+                        home.resolve("data"), PARTITION_BYTES / 4, PARTITION_BYTES));
         if (java("kafka.tools.StorageTool", "format", "-t", CLUSTER_ID, "-c", settings.toString())
                         .waitFor()
                 != 0) {
