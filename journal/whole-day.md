@@ -193,3 +193,33 @@ The second (c559cd51) reached 22:55 in 66 minutes; [Results](../docs/results.md#
 - **The nine shards had split into 72 by 11:00,** each with a log and runs of its own. Logs and runs were over half of a disk at 08:35.
 - A node that came back with its zone lacked the room for two snapshots at first, and caught up by itself some minutes later.
 - Warming followers took 13% of a saturated node's time in the second hour, although memory was full two hours later.
+
+## The whole day
+
+**The question, written before the run.** Does a cluster at the defaults get through the whole day, of 40 million listeners and about 100 billion events, and through its midnight and archive, with right answers and a verdict for every event?
+How long do events wait when a machine is destroyed, a zone is cut off and all lose power, and does `plan` foresee the memory and disk? The day's state is over 4 TB, so no single machine and no small cluster can say.
+
+**The size.** The aim is 200 one-core, 4 GiB servers, but at that share the disks were nearly full before midnight with no machine lost. The day must also pass in about 100 minutes, at 16 times its own pace, or 20 million events a second.
+Among hundreds the slowest machine sets the pace, and 258 servers had failed at that rate. So there are 324 servers, which take 62,000 events a second each, and 70 producers on ten eight-core machines.
+
+**That run was lost** (e3832a16, 326 core-hours). The machine that held the cluster was shut down half an hour after the first event, and nothing had been fetched or checked. These figures were read while it ran:
+
+- The first events waited 190 s, while the catalogue spread.
+- As built, the cluster saturated at 12 to 14 million events a second, or about 40,000 a server, where each of nine servers had taken 122,000. A wave of splits cost 20 s.
+- It reached 19 million a second and 03:15 of the day, but only with two changes. A patched client skipped the cells' doors and sent to the leaders in rounds of 0.8 s. Slow machines were marked for maintenance, which also stops splits and moves.
+
+**The second try, planned before the run.** The question is the same. There are 673 core-hours left, and the start, the faults, the archive and a reserve take about 145. That leaves 17.8 core-µs for each of 107 billion events, where the first try's best was 21.3.
+So there are 246 servers, which is too few for cells, and at most ten eight-core machines of producers, each with one client. A server must then take 70,000 events a second. If two minutes show that it cannot, the day starts again at the largest scale that fits.
+Below 256 nodes the controller's five also hold shards, and here they publish 15 times a real minute, so those five get a second core.
+
+Three servers and one machine of producers first run for some minutes, to answer what a busy shared machine cannot: what does an event cost such a producer, and does the trained cache work on those processors?
+A producer took 2.1 µs an event, and the cache worked.
+
+**The second try** (e7e70792) began at the full scale.
+
+- The catalogue's 270 MB were made, stored and copied to all nodes in under 90 s, the producers' start included.
+- Without cells it saturated at 12 million events a second, with the median server 15% idle. A node asked for rows 400 times a second, against 17 Raft messages and 15 batches of events. A test minute of 5 s makes every link deliver that much more often.
+- `cluster.cell_size = 15` was applied at 00:33, under load. The calls for rows fell to 100 a second, and the cluster took 17 million with the median server 30% idle.
+- The producers needed only 1.5 µs an event, so four of their nine machines were a waste of a tenth of the budget. The run was stopped at 03:55 and went on 25 s later with five, for which `--resume` was written.
+- The shards split twice, from 01:05 and from about 03:55. During the second wave and the moves after it, the cluster took 10 to 16 million.
+- At 05:50 two servers had no idle time, the next busiest had 40%, and the median 63%. Those two gave up their leads, and one was 1.3 GB behind with its checkpoints by 07:10.

@@ -27,7 +27,9 @@ import java.util.stream.IntStream;
 public final class Nodes {
     private static final ExecutorService THREADS = Executors.newVirtualThreadPerTaskExecutor();
     private static final Duration ONE_TRY = Duration.ofSeconds(5);
-    private static final Duration PATIENCE = Duration.ofMinutes(3);
+    /** Long, since a run that gives up can neither measure a stall nor go on after it. */
+    static final Duration PATIENCE = Duration.ofMinutes(20);
+
     private static final int TRIES_ON_A_LIVE_NODE = 24;
 
     private final List<Api> apis;
@@ -78,6 +80,23 @@ public final class Nodes {
                         .flatMap(answer -> answer.join().stream())
                         .map(Api.Response::body)
                         .toList());
+    }
+
+    /** Waits until every node has answered with 200, and tells whether that was in time. */
+    public boolean awaitAll(Function<Api, Api.Response> question, Duration patience) {
+        Deadline deadline = Deadline.after(patience);
+        return apis.stream().map(node -> async(() -> awaitSuccess(node, question, deadline))).toList().stream()
+                .allMatch(CompletableFuture::join);
+    }
+
+    private static boolean awaitSuccess(Api node, Function<Api, Api.Response> question, Deadline deadline) {
+        while (tryOnce(node, question).filter(answer -> answer.status() == 200).isEmpty()) {
+            if (deadline.passed()) {
+                return false;
+            }
+            Deadline.sleep(Duration.ofSeconds(1));
+        }
+        return true;
     }
 
     /** Goes round the nodes until one answers with more than "ask again". */
