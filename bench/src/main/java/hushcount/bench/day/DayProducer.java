@@ -19,15 +19,20 @@ import hushcount.generator.load.Share;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -43,11 +48,18 @@ final class DayProducer implements Callable<Integer> {
     /** How much of an unused allowance a producer keeps, so that oversleeping does not lower its rate. */
     private static final long BURST_NANOS = 50_000_000;
 
+    private static final int LARGEST_BATCH_EVENTS = 32_000;
+
     @Mixin
     private DayLoad load = new DayLoad();
 
     @Option(names = "--producer", paramLabel = "I/N", converter = Amounts.Producer.class, description = "From 0.")
     private Share share = Share.ALL;
+
+    @Option(
+            names = "--threads",
+            description = "Threads that make events. They share one client, whose requests are then larger.")
+    private int threads = 1;
 
     @Option(names = "--out", required = true, description = "The folder for the summary.")
     private Path out = Path.of("");
@@ -59,12 +71,16 @@ final class DayProducer implements Callable<Integer> {
     private final NavigableSet<Long> unanswered = new ConcurrentSkipListSet<>();
 
     private volatile Orders orders = new Orders(-1, 0, 0);
+    private final WaitLog waits = new WaitLog(() -> orders.minute());
     private volatile long sent;
     private long mostMinutesBehind;
     private long nextSendNanos = System.nanoTime();
 
+    private record Batch(long first, long end) {}
+
     record Summary(
             String run,
+            int firstMinute,
             int producers,
             long mostMinutesBehind,
             Books books,
@@ -74,6 +90,7 @@ final class DayProducer implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException, ExecutionException {
         Traffic traffic = load.traffic();
+        sent = eventsIn(traffic.pace(), load.firstMinute());
         Bookkeeper keeper = new Bookkeeper(new Sample(traffic), load.span());
         HourlyVerdicts hourly =
                 new HourlyVerdicts(load.span(), () -> load.span().minute(orders.minute()));
@@ -82,15 +99,17 @@ final class DayProducer implements Callable<Integer> {
         // The conductor answers once the first day is planned. A client that connected earlier would ask for too few
         // fields.
         orders = conductor.report(NOT_READY);
-        HushcountClient client = Clients.connect(connection, share);
+        HushcountClient client = Clients.connect(connection, share, threads);
         FutureTask<Void> following = new FutureTask<>(() -> {
             follow(conductor, traffic.pace());
             return null;
         });
         Thread.startVirtualThread(following);
         try {
-            Sender sender = new ClientSender(client, traffic.model());
-            produce(traffic, raw.around(keeper.around(hourly.around(sender))), following);
+            produceOnAllThreads(
+                    traffic,
+                    () -> raw.around(keeper.around(hourly.around(new ClientSender(client, traffic.model())))),
+                    following);
             Deadline.after(DRAIN).await(following::isDone);
         } finally {
             client.abort();
@@ -99,6 +118,7 @@ final class DayProducer implements Callable<Integer> {
                             share,
                             new Summary(
                                     load.describe(),
+                                    load.firstMinute(),
                                     share.parts(),
                                     mostMinutesBehind,
                                     keeper.books(),
@@ -131,32 +151,63 @@ final class DayProducer implements Callable<Integer> {
         return (int) TimeUnit.NANOSECONDS.toMinutes(pace.dueNanos(share.index(event)));
     }
 
+    private void produceOnAllThreads(Traffic traffic, Supplier<Sender> senders, Future<Void> following)
+            throws InterruptedException, ExecutionException {
+        Callable<Void> work = () -> {
+            produce(traffic, senders.get(), following);
+            return null;
+        };
+        try (ExecutorService pool = Executors.newFixedThreadPool(threads)) {
+            for (Future<Void> ended : pool.invokeAll(Collections.nCopies(threads, work))) {
+                ended.get();
+            }
+        }
+    }
+
     private void produce(Traffic traffic, Sender sender, Future<Void> following)
             throws InterruptedException, ExecutionException {
-        Pace pace = traffic.pace();
         Event event = new Event();
-        while (sent < eventsIn(pace, orders.minutes())) {
-            if (following.isDone()) {
-                following.get(); // Throws, since the conductor is gone.
-            }
-            int minute = orders.minute();
-            long first = sent;
-            long due = eventsIn(pace, minute + 1);
-            if (due <= first) {
-                Thread.sleep(IDLE_PAUSE);
-                continue;
-            }
-            mostMinutesBehind = Math.max(mostMinutesBehind, minute - minuteOf(pace, first));
-            long end = Math.min(due, first + Sender.MOST_EVENTS);
-            awaitTurn(end - first);
+        while (awaitBatch(traffic.pace(), following) instanceof Batch(long first, long end)) {
             for (long next = first; next < end; next++) {
                 traffic.read(share.index(next), event);
                 sender.add(event);
             }
-            unanswered.add(first);
-            sent = end;
-            var _ = sender.send().thenRun(() -> unanswered.remove(first));
+            long began = System.nanoTime();
+            var _ = sender.send().thenRun(() -> {
+                unanswered.remove(first);
+                waits.note(Duration.ofNanos(System.nanoTime() - began));
+            });
         }
+    }
+
+    /** Takes the next events once they are due and the rate allows them. Null at the run's end. */
+    private synchronized @Nullable Batch awaitBatch(Pace pace, Future<Void> following)
+            throws InterruptedException, ExecutionException {
+        long first = sent;
+        while (first < eventsIn(pace, orders.minutes())) {
+            if (following.isDone()) {
+                following.get(); // Throws, since the conductor is gone.
+            }
+            int minute = orders.minute();
+            long end = Math.min(eventsIn(pace, minute + 1), first + batchEvents());
+            if (end > first) {
+                mostMinutesBehind = Math.max(mostMinutesBehind, minute - minuteOf(pace, first));
+                awaitTurn(end - first);
+                unanswered.add(first);
+                sent = end;
+                return new Batch(first, end);
+            }
+            Thread.sleep(IDLE_PAUSE);
+        }
+        return null;
+    }
+
+    /** A fast producer has many shards to divide a batch among, and a larger batch adds no wait that matters. */
+    private long batchEvents() {
+        return Math.clamp(
+                Math.round(orders.rate() / share.parts() * BURST_NANOS / 1e9),
+                Sender.MOST_EVENTS,
+                LARGEST_BATCH_EVENTS);
     }
 
     private void awaitTurn(long events) throws InterruptedException {
