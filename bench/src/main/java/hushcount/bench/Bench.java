@@ -4,6 +4,8 @@ import hushcount.bench.accuracy.AccuracyBenchmark;
 import hushcount.bench.accuracy.EstimatesBenchmark;
 import hushcount.bench.accuracy.ListingBenchmark;
 import hushcount.bench.accuracy.QuestionsBenchmark;
+import hushcount.bench.accuracy.ReplayedBenchmark;
+import hushcount.bench.accuracy.ReplayedRollupsBenchmark;
 import hushcount.bench.audit.AuditBenchmark;
 import hushcount.bench.audit.LookUpTiming;
 import hushcount.bench.client.ClientBenchmark;
@@ -45,6 +47,8 @@ import picocli.CommandLine.ScopeType;
             DayBenchmark.class,
             EstimatesBenchmark.class,
             ListingBenchmark.class,
+            ReplayedBenchmark.class,
+            ReplayedRollupsBenchmark.class,
             FaultsBenchmark.class,
             FleetBenchmark.class,
             GeneratorBenchmark.class,

@@ -45,6 +45,8 @@ public final class SettingsToml {
             "rollups.from_catalogue",
             "rollups.where",
             "rollups.publish",
+            "rollups.kept",
+            "rollups.kept_under",
             "watch.share",
             "watch.points",
             "retention.days",
