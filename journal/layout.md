@@ -66,3 +66,12 @@ imports and made public only what another package uses. About 25 members are pub
 
 `ArchitectureTest` now refuses any cycle among the server's packages. A rule that selects classes by a pattern on their package goes on passing when they move, since other classes still match it:
 the one that keeps clocks out of the controller's state machines had to be mended by hand.
+
+`privacy` had grown to 49 files. The judging of events moved to `privacy.admission`, and the choices that follow from earlier releases to `privacy.adaptive`. That cost 46 members and two classes
+their package-private access. `client` (38 files) and `cli.plan` (40) stay whole: nearly all of the client's classes are hidden from its users only because they share its package.
+
+## A day's states
+
+A day has one record, `Day`, whose `State` names where it stands and lists every transition. The state is derived from the stored components, so no format changed.
+The plan was to fold the holds into that record too. They stay in `Progress`, because a hold stops all open days at once, and two of them exist before any day has a plan.
+The days that were lost or never recorded stay in `Schedule`, since they have no plan and so no record.

@@ -22,7 +22,7 @@ public record Activity(List<Long> listeners, double stddev, double meanPrice) {
     public static final int MINUTE = 43 * Tree.ANCHOR_SPAN - 1;
 
     /** The share of the budget that the levels take. It raises the counts' noise by half as much. */
-    static final double SHARE = 0.004;
+    public static final double SHARE = 0.004;
 
     private static final int SECOND_LEVEL_BITS = 3;
 
@@ -33,7 +33,7 @@ public record Activity(List<Long> listeners, double stddev, double meanPrice) {
     private static final double IGNORED_LISTENERS = 0.005;
 
     /** The noise in the number who ask for very much would count for thousands of points each. */
-    static final double IGNORED_STDDEVS = 2;
+    public static final double IGNORED_STDDEVS = 2;
 
     /** The same as {@link #STEP} where the sum decides caps. */
     private static final double FINE_STEP = 1.05;
@@ -66,13 +66,13 @@ public record Activity(List<Long> listeners, double stddev, double meanPrice) {
     }
 
     /** Listeners who are as uneven as real ones, with this mean of events. */
-    static Activity expected(int events, long listeners) {
+    public static Activity expected(int events, long listeners) {
         double forRepeats = FURTHER_POINTS_PER_EVENT * Math.max(0, StrictMath.log10((double) events / ORDINARY_EVENTS));
         return withMeanDemand((POINTS_PER_EVENT + forRepeats) * events, listeners);
     }
 
     /** The same with this mean of points asked for. */
-    static Activity withMeanDemand(double points, long listeners) {
+    public static Activity withMeanDemand(double points, long listeners) {
         double median = StrictMath.log(points) - SPREAD * SPREAD / 2;
         return new Activity(
                 IntStream.range(0, LEVELS)
@@ -100,22 +100,22 @@ public record Activity(List<Long> listeners, double stddev, double meanPrice) {
         return level == 0 ? 1 : 1 << (level - 1 + SECOND_LEVEL_BITS);
     }
 
-    long everyone() {
+    public long everyone() {
         return listeners.getFirst();
     }
 
     /** So many of the heaviest listeners are left out where caps are chosen. */
-    double ignoredListeners() {
+    public double ignoredListeners() {
         return Math.max(IGNORED_LISTENERS * everyone(), IGNORED_STDDEVS * stddev);
     }
 
     /** The sum over listeners of their demand, which for the ignored ones is cut off at that of the next heaviest. */
-    double demand(double ignored) {
+    public double demand(double ignored) {
         return demandUpTo(demandOf(LEVELS - 1), ignored);
     }
 
     /** The same with each demand also cut off at so many points. */
-    double demandUpTo(double points, double ignored) {
+    public double demandUpTo(double points, double ignored) {
         double sum = 0;
         for (double from = 0, to = 1; from < points; from = to, to *= FINE_STEP) {
             sum += (Math.min(to, points) - from) * Math.max(0, askingFor(to) - ignored);
@@ -135,7 +135,7 @@ public record Activity(List<Long> listeners, double stddev, double meanPrice) {
     }
 
     /** About how many asked for at least this much. It never rises with the demand, whatever the noise. */
-    double askingFor(double unpriced) {
+    public double askingFor(double unpriced) {
         double demand = unpriced * meanPrice;
         double atLevel = Math.max(0, everyone());
         for (int level = 1; level < LEVELS; level++) {

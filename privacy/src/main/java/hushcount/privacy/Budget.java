@@ -10,8 +10,8 @@ import java.util.List;
  * @param samplerError what computing that noise in doubles does
  * @param scales the noise of a single release: for each key, then for each key's tallies over everyone and by group, if any, then for the {@link Delays}, and last for the {@link Activity} of a day with self-set caps
  */
-record Budget(double multiplier, SamplerError samplerError, List<Double> scales) {
-    static final double GAUSSIAN_DELTA = 0.9;
+public record Budget(double multiplier, SamplerError samplerError, List<Double> scales) {
+    public static final double GAUSSIAN_DELTA = 0.9;
     static final double LISTING_DELTA = 0.09;
 
     /** Noise of this scale always rounds to zero. */
@@ -45,7 +45,7 @@ record Budget(double multiplier, SamplerError samplerError, List<Double> scales)
         }
     }
 
-    static Budget of(Parameters parameters) {
+    public static Budget of(Parameters parameters) {
         return of(
                 parameters.epsilon(),
                 parameters.delta(),
@@ -93,7 +93,7 @@ record Budget(double multiplier, SamplerError samplerError, List<Double> scales)
     }
 
     /** The sampler scales all probabilities a little, those that make up delta too. */
-    static double gaussianDelta(double delta, double samplerEpsilon) {
+    public static double gaussianDelta(double delta, double samplerEpsilon) {
         return GAUSSIAN_DELTA * delta * StrictMath.exp(-samplerEpsilon / 2);
     }
 

@@ -1,5 +1,6 @@
 package hushcount.privacy;
 
+import hushcount.privacy.adaptive.KnownKeys;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

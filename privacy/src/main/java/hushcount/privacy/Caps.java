@@ -1,5 +1,7 @@
 package hushcount.privacy;
 
+import hushcount.privacy.adaptive.CapChooser;
+import hushcount.privacy.admission.Pacing;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -109,7 +111,7 @@ public record Caps(
     }
 
     /** Whether a day with these caps can have {@link Prices}. */
-    boolean canHavePrices() {
+    public boolean canHavePrices() {
         return selfSetting != null && selfSetting.allowsPrices() && repeats == Repeats.EXACT && largestRise() == 1;
     }
 
@@ -165,7 +167,7 @@ public record Caps(
                 : selfSetting.fitting().largestRise();
     }
 
-    Caps withoutRises() {
+    public Caps withoutRises() {
         return selfSetting == null || largestRise() == 1
                 ? this
                 : new Caps(points, perKey, 0, repeats, selfSetting.with(new Fitting(false, 1)));

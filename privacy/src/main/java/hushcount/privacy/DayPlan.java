@@ -1,5 +1,6 @@
 package hushcount.privacy;
 
+import hushcount.privacy.adaptive.KnownKeys;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;

@@ -8,18 +8,20 @@ package hushcount.privacy;
  * are, and the caps bound the sample. The choice does not look at an event's delay, so the sample's delayed share stands for
  * that of the events, with more weight on light listeners.
  */
-final class DelaySample {
+public final class DelaySample {
     /** The start is a factor with this many random bits, which one more bit may double. */
     private static final int START_BITS = 8;
 
     private DelaySample() {}
 
     /**
+     * Whether the sample takes this counted event.
+     *
      * @param spentBefore thousandths of points, without this event's charge
      * @param spentAfter the same with it
      * @param listenerHash evenly spread low bits, the same for all of the listener's events
      */
-    static boolean takes(long spentBefore, long spentAfter, long listenerHash) {
+    public static boolean takes(long spentBefore, long spentAfter, long listenerHash) {
         long least = 1L << START_BITS;
         long start = (least + (listenerHash & (least - 1))) << (listenerHash >>> START_BITS & 1);
         return powerOfFour((spentBefore + KeySpec.UNITS) * start) != powerOfFour((spentAfter + KeySpec.UNITS) * start);

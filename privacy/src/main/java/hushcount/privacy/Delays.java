@@ -1,5 +1,6 @@
 package hushcount.privacy;
 
+import hushcount.privacy.estimate.DelayedEvents;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -21,7 +22,7 @@ public final class Delays {
     /** In place of a delay class. */
     public static final int NOT_DELAYED = -1;
 
-    static final int QUARTER_MINUTES = 15;
+    public static final int QUARTER_MINUTES = 15;
 
     /** By class: the most quarters that its events have passed. Classes widen, so that a long lateness needs few keys. */
     private static final List<Integer> MOST_QUARTERS = List.of(0, 1, 2, 3, 4, 6, 8, 12, 16, 24, 32, 48, 64, 96);
@@ -51,11 +52,11 @@ public final class Delays {
         return delayClass;
     }
 
-    static int leastQuarters(int delayClass) {
+    public static int leastQuarters(int delayClass) {
         return delayClass == 0 ? 0 : mostQuarters(delayClass - 1) + 1;
     }
 
-    static int mostQuarters(int delayClass) {
+    public static int mostQuarters(int delayClass) {
         return MOST_QUARTERS.get(delayClass);
     }
 

@@ -1,5 +1,8 @@
 package hushcount.privacy;
 
+import hushcount.privacy.adaptive.CapChooser;
+import hushcount.privacy.admission.Pacing;
+
 /**
  * What one day's self-set caps do about listeners who ask for more points than they have. {@link CapChooser} decides it.
  *

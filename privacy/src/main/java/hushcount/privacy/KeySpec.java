@@ -14,7 +14,7 @@ public record KeySpec(List<String> fields, double share, RollupCaps caps, Rollup
     public static final int MAX_FIELDS = 8;
 
     /** Shares and points are counted in whole thousandths, so that every replica sums them exactly. */
-    static final int UNITS = 1000;
+    public static final int UNITS = 1000;
 
     public KeySpec {
         fields = List.copyOf(fields);
@@ -61,7 +61,7 @@ public record KeySpec(List<String> fields, double share, RollupCaps caps, Rollup
         return (minute + 1) % minutesPerRelease() == 0;
     }
 
-    int shareUnits() {
+    public int shareUnits() {
         return (int) Math.round(share * UNITS);
     }
 }

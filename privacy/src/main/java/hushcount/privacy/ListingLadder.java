@@ -1,5 +1,7 @@
 package hushcount.privacy;
 
+import hushcount.privacy.adaptive.KnownKeys;
+
 /**
  * The thresholds of {@link KnownKeys}, by how large a key was the day before. Privacy sets no limit to them, but a row that is
  * listed sooner is less often within 10% of its raw count. A large key soon outgrows the noise, so its wrong rows are few, and
@@ -96,7 +98,7 @@ public record ListingLadder(double height) {
     }
 
     /** The share of the day in which a key that grows evenly to so many noise scales is listed and within 10%. */
-    double usefulShare(double scales, double refused) {
+    public double usefulShare(double scales, double refused) {
         double listedAt = NOISE_AT_TESTS * thresholdAfter(scales);
         double right = 0;
         for (int time = 0; time < STEPS && scales > listedAt; time++) {

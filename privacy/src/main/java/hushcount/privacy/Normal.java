@@ -39,7 +39,7 @@ public final class Normal {
     }
 
     /** Bisects a monotone condition that holds at {@code high}. The answer always satisfies it. */
-    static double least(double low, double high, DoublePredicate holds) {
+    public static double least(double low, double high, DoublePredicate holds) {
         for (int step = 0; step < 100; step++) {
             double middle = (low + high) / 2;
             if (holds.test(middle)) {

@@ -1,5 +1,6 @@
 package hushcount.privacy;
 
+import hushcount.privacy.admission.CapRule;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -134,7 +135,7 @@ public record Parameters(
     }
 
     /** Empty if the budget is too small for these caps. */
-    Optional<Parameters> tryCaps(Caps newCaps) {
+    public Optional<Parameters> tryCaps(Caps newCaps) {
         return Budget.canBeKept(epsilon, delta, newCaps, keys, estimation, versions)
                 ? Optional.of(withCaps(newCaps))
                 : Optional.empty();

@@ -15,10 +15,10 @@ import java.util.zip.CRC32C;
  */
 public record PreferredKeys(String bits) {
     /** The share of a listener's points that other keys' events can reach. */
-    static final double OPEN_SHARE = 0.7;
+    public static final double OPEN_SHARE = 0.7;
 
     /** About this share of a listener's demand is for preferred keys. */
-    static final double USUAL_DEMAND = 0.25;
+    public static final double USUAL_DEMAND = 0.25;
 
     private static final int PROBES = 4;
 

@@ -52,7 +52,7 @@ public final class Prices {
             return add(hash(key, 0, key.length), step);
         }
 
-        Builder add(long hash, int step) {
+        public Builder add(long hash, int step) {
             Require.range("a price's step", step, 1, STEPS - 1);
             long[] words = table.words;
             int word = table.bucketOf(hash);
@@ -77,7 +77,7 @@ public final class Prices {
         return NOISE_FACTORS[step];
     }
 
-    static double priceOf(int step) {
+    public static double priceOf(int step) {
         return StrictMath.pow(2, step / 4.0);
     }
 
@@ -115,7 +115,7 @@ public final class Prices {
      * The table ignores bits 16 to 31. The hash needs no secret: a key that is made to collide pays the price whose noise it gets.
      * Published days depend on it, so it must never change.
      */
-    static long hash(byte[] key, int offset, int length) {
+    public static long hash(byte[] key, int offset, int length) {
         CRC32C checksum = new CRC32C();
         checksum.update(key, offset, length);
         long bits = (checksum.getValue() + 1) * 0x9E37_79B9_7F4A_7C15L;

@@ -1,5 +1,7 @@
 package hushcount.privacy;
 
+import hushcount.privacy.admission.PlayHistory;
+
 /** What a listener pays for playing one key again. */
 public enum Repeats {
     /** n events on a key cost n² points, whenever they happen. */

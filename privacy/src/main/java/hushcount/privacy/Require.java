@@ -26,7 +26,7 @@ public final class Require {
         return Double.toString(number).replace('E', 'e').replaceFirst("\\.0(?=e|$)", "");
     }
 
-    static void that(boolean condition, String message) {
+    public static void that(boolean condition, String message) {
         if (!condition) {
             throw new IllegalArgumentException(message);
         }

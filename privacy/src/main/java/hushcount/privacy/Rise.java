@@ -12,10 +12,10 @@ import java.util.stream.Stream;
  */
 public record Rise(int minute, int factor) {
     /** Each divides a point's thousandths, so a first play's charge needs no rounding. */
-    static final List<Integer> FACTORS = List.of(2, 4, 5, 8, 10, 20, 25, 40, 50, 100, 125, 200, 250);
+    public static final List<Integer> FACTORS = List.of(2, 4, 5, 8, 10, 20, 25, 40, 50, 100, 125, 200, 250);
 
     /** Caps that may rise have a multiple of so many points, which makes the tallies' strides grow by exactly the factor. */
-    static final int POINTS_DIVISOR = 24;
+    public static final int POINTS_DIVISOR = 24;
 
     public Rise {
         Require.range("a rise's minute", minute, 1, Tree.MINUTES - 1);

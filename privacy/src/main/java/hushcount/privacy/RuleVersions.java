@@ -27,7 +27,7 @@ public record RuleVersions(int capRule, int estimator) {
     }
 
     /** Deciding a {@link Rise} needs the delays, and estimates across one need each span's own refused share. */
-    boolean capsCanRise() {
+    public boolean capsCanRise() {
         return estimator >= 4;
     }
 
@@ -67,7 +67,7 @@ public record RuleVersions(int capRule, int estimator) {
     }
 
     /** Under the first three estimators, a known key that noise alone may have listed is not marked, and is ranked. */
-    boolean marksUnconfirmedKeys() {
+    public boolean marksUnconfirmedKeys() {
         return estimator >= 4;
     }
 

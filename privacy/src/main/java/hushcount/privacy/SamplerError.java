@@ -7,7 +7,7 @@ package hushcount.privacy;
  * @param sumOfSquares of the same log-ratios
  */
 public record SamplerError(double sum, double sumOfSquares) {
-    static final SamplerError NONE = new SamplerError(0, 0);
+    public static final SamplerError NONE = new SamplerError(0, 0);
 
     /** Bounds the mean over a day's minutes of how far computed noise is from the real-valued, as a multiple of its scale. */
     public static final double NOISE_ERROR = 5e-13;
@@ -28,18 +28,18 @@ public record SamplerError(double sum, double sumOfSquares) {
         return new SamplerError(keys * logRatio, keys * logRatio * logRatio);
     }
 
-    SamplerError plus(SamplerError other) {
+    public SamplerError plus(SamplerError other) {
         return new SamplerError(sum + other.sum, sumOfSquares + other.sumOfSquares);
     }
 
     /** What the error adds to epsilon, within a guarantee of at most this epsilon and delta. */
-    double cost(double epsilon, double delta) {
+    public double cost(double epsilon, double delta) {
         double logOdds = epsilon + StrictMath.log(2 / (HALF_OF_SHARE * delta));
         return 2 * Math.min(sum, sumOfSquares / 2 + Math.sqrt(2 * sumOfSquares * logOdds));
     }
 
     /** Whether the sampler's share of a day's delta covers its far tail at this epsilon. */
-    static boolean tailIsCovered(double epsilon, double dailyDelta) {
+    public static boolean tailIsCovered(double epsilon, double dailyDelta) {
         return (1 + StrictMath.exp(epsilon)) * UNCOVERED <= HALF_OF_SHARE * dailyDelta;
     }
 }

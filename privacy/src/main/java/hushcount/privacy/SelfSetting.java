@@ -53,12 +53,12 @@ public record SelfSetting(
         return new SelfSetting(perKey, expectedEvents, expectedListeners, prefersKnownKeys, allowsPrices, ofDay);
     }
 
-    SelfSetting withoutPreferences() {
+    public SelfSetting withoutPreferences() {
         return new SelfSetting(perKey, expectedEvents, expectedListeners, false, allowsPrices, fitting);
     }
 
     /** The cap on one key that goes with so many points. */
-    int perKeyFor(int points, Repeats repeats) {
+    public int perKeyFor(int points, Repeats repeats) {
         if (perKey != null) {
             return perKey;
         }

@@ -18,7 +18,7 @@ import java.util.stream.LongStream;
  * <p>Version 1 of the estimator has one tier of capped events, and its two tiers share a stride and one capacity.
  */
 public final class TallyRule {
-    static final int NO_TIER = -1;
+    public static final int NO_TIER = -1;
     public static final int COUNTED_TIER = 0;
 
     /** From version 4 of the estimator on, it samples the counted events that fill their listener's cap on their key. */
@@ -88,7 +88,7 @@ public final class TallyRule {
     }
 
     /** By period of the day, and then by key index, for so many of them. */
-    static TallyRule[][] byPeriod(Calibration calibration, int keyIndexes) {
+    public static TallyRule[][] byPeriod(Calibration calibration, int keyIndexes) {
         return IntStream.rangeClosed(0, calibration.rises().size())
                 .map(period -> Rise.factorOf(calibration.rises(), period))
                 .mapToObj(factor -> IntStream.range(0, keyIndexes)
@@ -114,7 +114,7 @@ public final class TallyRule {
      * @param tallied how many of the listener's events have used up capacity
      * @param fingerprint evenly spread bits of the event's id
      */
-    int tierOfCapped(int tallied, long fingerprint) {
+    public int tierOfCapped(int tallied, long fingerprint) {
         return tallied < nextTiers.length && fingerprint >>> 32 < sampledBelow[nextTiers[tallied]]
                 ? nextTiers[tallied]
                 : NO_TIER;
@@ -126,7 +126,7 @@ public final class TallyRule {
      *
      * @param spentUnits thousandths of points, this event's included
      */
-    int tierOfCounted(int tallied, long fingerprint, long spentUnits, long listenerHash) {
+    public int tierOfCounted(int tallied, long fingerprint, long spentUnits, long listenerHash) {
         boolean sampled = tiered
                 ? sinceMark(spentUnits + (listenerHash & PHASE_MASK)) < pointUnits
                 : tierOfCapped(tallied, fingerprint) != NO_TIER;
@@ -137,7 +137,7 @@ public final class TallyRule {
      * Whether a counted event that was sampled may add to {@link #FILLING_TIER}. Only a listener's first five marks may, so the tier
      * misses the later keys of those who play much. Sparser marks would reach all, but hide it in the noise of most audiences.
      */
-    boolean samplesFilling(long spentUnits) {
+    public boolean samplesFilling(long spentUnits) {
         return talliesFilling && spentUnits <= MOST_FILLING * markUnits;
     }
 
@@ -147,7 +147,7 @@ public final class TallyRule {
         return beyond + (markUnits & beyond >> (Long.SIZE - 1));
     }
 
-    boolean usesUpCapacity(int tier) {
+    public boolean usesUpCapacity(int tier) {
         return !tiered || (tier != COUNTED_TIER && tier != FILLING_TIER);
     }
 

@@ -101,7 +101,7 @@ public final class Tree {
      * The inner product of the measurements of two events in different minutes. They part on the deepest level whose node
      * lies above both, so they agree above that level and differ on it.
      */
-    static double overlap(List<Double> shares, int partingLevel) {
+    public static double overlap(List<Double> shares, int partingLevel) {
         double sum = -shares.get(partingLevel);
         for (int level = 0; level < partingLevel; level++) {
             sum += shares.get(level);

@@ -1,4 +1,4 @@
-/** A day's parameters, the caps on each listener, and the accountant that sets the noise from them. */
+/** A day's parameters and caps, and the accountant that sets the noise from them. */
 @NullMarked
 package hushcount.privacy;
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import hushcount.privacy.adaptive.Guarantee;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;

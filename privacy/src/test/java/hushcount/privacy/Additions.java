@@ -2,6 +2,9 @@ package hushcount.privacy;
 
 import static hushcount.privacy.Tree.MINUTES;
 
+import hushcount.privacy.admission.Admission;
+import hushcount.privacy.admission.CapRule;
+
 /** Offers events to an admission, each once and on time, and keeps what they add to the reserved keys. */
 public final class Additions implements Admission.Sink {
     /** Of the main key, by tier and minute. */

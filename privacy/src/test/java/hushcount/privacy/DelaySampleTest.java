@@ -2,6 +2,7 @@ package hushcount.privacy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.privacy.admission.Admission;
 import java.util.Arrays;
 import java.util.IntSummaryStatistics;
 import java.util.SplittableRandom;

@@ -53,7 +53,7 @@ public final class Fixtures {
     }
 
     /** The squared norm of the tree's measurements of counts by minute, from their definition. */
-    static double squaredNorm(List<Double> shares, int[] counts) {
+    public static double squaredNorm(List<Double> shares, int[] counts) {
         double total = Arrays.stream(counts).sum();
         double sum = shares.getFirst() * total * total;
         for (int level = 1, width = 2048; width > 1; level++, width /= 2) {

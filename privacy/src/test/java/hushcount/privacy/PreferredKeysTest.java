@@ -3,6 +3,9 @@ package hushcount.privacy;
 import static hushcount.privacy.Tree.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.privacy.adaptive.CapChooser;
+import hushcount.privacy.admission.Admission;
+import hushcount.privacy.admission.CapRule;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;

@@ -6,8 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
-import hushcount.privacy.CapChooser.Memory;
-import hushcount.privacy.CapChooser.Yesterday;
+import hushcount.privacy.adaptive.CapChooser;
+import hushcount.privacy.adaptive.CapChooser.Memory;
+import hushcount.privacy.adaptive.CapChooser.Yesterday;
+import hushcount.privacy.adaptive.KnownKeys;
+import hushcount.privacy.adaptive.PriceChooser;
+import hushcount.privacy.admission.Admission;
+import hushcount.privacy.admission.PlayHistory;
 import hushcount.privacy.noise.Publisher;
 import java.util.Arrays;
 import java.util.HexFormat;

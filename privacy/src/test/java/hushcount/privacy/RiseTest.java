@@ -5,7 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
-import hushcount.privacy.CapRule.Fit;
+import hushcount.privacy.adaptive.CapChooser;
+import hushcount.privacy.admission.Admission;
+import hushcount.privacy.admission.CapAudit;
+import hushcount.privacy.admission.CapRule.Fit;
+import hushcount.privacy.admission.PlayHistory;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;

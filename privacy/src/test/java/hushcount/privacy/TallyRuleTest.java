@@ -3,6 +3,8 @@ package hushcount.privacy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import hushcount.privacy.admission.Admission;
+import hushcount.privacy.admission.CapRule;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.function.LongSupplier;

@@ -4,8 +4,8 @@ import static hushcount.privacy.Tree.MINUTES;
 
 import hushcount.cli.plan.KeyDay;
 import hushcount.privacy.Accountant;
-import hushcount.privacy.KnownKeys;
 import hushcount.privacy.Normal;
+import hushcount.privacy.adaptive.KnownKeys;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 

@@ -1,10 +1,10 @@
 package hushcount.bench.ledger;
 
-import hushcount.privacy.Admission;
 import hushcount.privacy.Calibration;
-import hushcount.privacy.CapRule;
 import hushcount.privacy.KeySpec;
-import hushcount.privacy.PlayHistory;
+import hushcount.privacy.admission.Admission;
+import hushcount.privacy.admission.CapRule;
+import hushcount.privacy.admission.PlayHistory;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,6 +1,6 @@
 package hushcount.bench.ledger;
 
-import hushcount.privacy.Admission;
+import hushcount.privacy.admission.Admission;
 
 /** Drops what events add to the reserved keys. */
 final class NoRows implements Admission.Sink {

@@ -1,9 +1,9 @@
 package hushcount.cli.plan;
 
-import hushcount.privacy.CapChooser;
 import hushcount.privacy.Caps;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.Repeats;
+import hushcount.privacy.adaptive.CapChooser;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.util.Comparator;

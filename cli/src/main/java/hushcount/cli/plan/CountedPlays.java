@@ -1,7 +1,7 @@
 package hushcount.cli.plan;
 
-import hushcount.privacy.Admission;
-import hushcount.privacy.PlayHistory;
+import hushcount.privacy.admission.Admission;
+import hushcount.privacy.admission.PlayHistory;
 import java.util.Objects;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;

@@ -4,8 +4,8 @@ import static hushcount.privacy.Tree.MINUTES;
 
 import hushcount.generator.Model;
 import hushcount.privacy.Calibration;
-import hushcount.privacy.CapChooser;
 import hushcount.privacy.Parameters;
+import hushcount.privacy.adaptive.CapChooser;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;

@@ -2,10 +2,10 @@ package hushcount.cli.plan;
 
 import hushcount.cli.api.Failure;
 import hushcount.cli.plan.KeyPool.Kept;
-import hushcount.privacy.Admission;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.KeptShare;
-import hushcount.privacy.PlayHistory;
+import hushcount.privacy.admission.Admission;
+import hushcount.privacy.admission.PlayHistory;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;

@@ -3,11 +3,11 @@ package hushcount.cli.plan;
 import static hushcount.privacy.Tree.MINUTES;
 
 import hushcount.privacy.Calibration;
-import hushcount.privacy.KnownKeys;
 import hushcount.privacy.Lookups;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.Prices;
 import hushcount.privacy.Tallies;
+import hushcount.privacy.adaptive.KnownKeys;
 import hushcount.privacy.estimate.Estimate;
 import hushcount.privacy.estimate.Estimator;
 import hushcount.privacy.estimate.HeavyListening;

@@ -11,7 +11,7 @@ import hushcount.formats.Minutes;
 import hushcount.formats.output.RowFormat;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.Publishing;
-import hushcount.privacy.RiseChooser;
+import hushcount.privacy.adaptive.RiseChooser;
 import hushcount.server.identity.Role;
 import hushcount.server.settings.Settings;
 import java.io.IOException;

@@ -11,7 +11,7 @@ import hushcount.cli.plan.Trial;
 import hushcount.fixtures.FixedSecrets;
 import hushcount.fixtures.Lengthy;
 import hushcount.formats.Json;
-import hushcount.privacy.CapChooser;
+import hushcount.privacy.adaptive.CapChooser;
 import hushcount.server.identity.Role;
 import hushcount.server.settings.SettingsToml;
 import java.io.IOException;

@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import hushcount.fixtures.Lengthy;
 import hushcount.generator.Shape;
-import hushcount.privacy.CapChooser;
 import hushcount.privacy.Caps;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.Repeats;
 import hushcount.privacy.Rise;
+import hushcount.privacy.adaptive.CapChooser;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -4,12 +4,12 @@ import static hushcount.privacy.Tree.MINUTES;
 
 import hushcount.privacy.Activity;
 import hushcount.privacy.Additions;
-import hushcount.privacy.Admission;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.DayPlan;
 import hushcount.privacy.Fixtures;
-import hushcount.privacy.PlayHistory;
 import hushcount.privacy.Tallies;
+import hushcount.privacy.admission.Admission;
+import hushcount.privacy.admission.PlayHistory;
 import hushcount.privacy.estimate.filter.Estimators;
 import hushcount.privacy.noise.Publisher;
 import java.util.Arrays;

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import hushcount.privacy.Calibration;
-import hushcount.privacy.CapChooser;
 import hushcount.privacy.Fixtures;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.Rise;
+import hushcount.privacy.adaptive.CapChooser;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.ToLongFunction;

@@ -2,7 +2,7 @@ package hushcount.bench.flink;
 
 import hushcount.formats.Json;
 import hushcount.privacy.Calibration;
-import hushcount.privacy.CapRule;
+import hushcount.privacy.admission.CapRule;
 import hushcount.wire.SipHash;
 import java.io.IOException;
 import java.util.Arrays;

@@ -5,7 +5,7 @@ import static hushcount.bench.faults.history.History.DAY_MINUTES;
 import hushcount.bench.faults.history.History.Row;
 import hushcount.bench.faults.history.Keys;
 import hushcount.privacy.Activity;
-import hushcount.privacy.KnownKeys;
+import hushcount.privacy.adaptive.KnownKeys;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -2,9 +2,9 @@ package hushcount.server.control.plan;
 
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
-import hushcount.privacy.KnownKeys;
 import hushcount.privacy.ListingLadder;
 import hushcount.privacy.Parameters;
+import hushcount.privacy.adaptive.KnownKeys;
 import hushcount.server.control.release.Calendar;
 import hushcount.server.control.state.ControllerState;
 import hushcount.server.view.Day;

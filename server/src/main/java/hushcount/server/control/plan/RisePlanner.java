@@ -2,9 +2,9 @@ package hushcount.server.control.plan;
 
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
-import hushcount.privacy.CapChooser;
 import hushcount.privacy.Rise;
-import hushcount.privacy.RiseChooser;
+import hushcount.privacy.adaptive.CapChooser;
+import hushcount.privacy.adaptive.RiseChooser;
 import hushcount.server.control.state.ControllerState;
 import hushcount.server.counter.query.CounterReader;
 import hushcount.server.view.Day;

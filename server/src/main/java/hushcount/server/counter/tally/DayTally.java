@@ -1,8 +1,8 @@
 package hushcount.server.counter.tally;
 
 import hushcount.formats.Minutes;
-import hushcount.privacy.KnownKeys;
 import hushcount.privacy.Rise;
+import hushcount.privacy.adaptive.KnownKeys;
 import hushcount.privacy.noise.Salts;
 import hushcount.server.catalogue.KnownKey;
 import hushcount.server.counter.file.Checkpoint;

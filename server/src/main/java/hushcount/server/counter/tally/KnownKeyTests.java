@@ -1,6 +1,6 @@
 package hushcount.server.counter.tally;
 
-import hushcount.privacy.KnownKeys;
+import hushcount.privacy.adaptive.KnownKeys;
 import hushcount.privacy.noise.Salts;
 import hushcount.server.catalogue.KnownKey;
 import hushcount.server.counter.file.KeyHasher;

@@ -1,7 +1,7 @@
 package hushcount.server.ledger.slot;
 
-import hushcount.privacy.PlayHistory;
 import hushcount.privacy.Tree;
+import hushcount.privacy.admission.PlayHistory;
 import hushcount.server.store.RawMemory;
 
 /**

@@ -6,7 +6,7 @@ import static hushcount.server.ledger.slot.CompactList.CODE_MASK;
 import static hushcount.server.ledger.slot.CompactList.EACH_WORD;
 import static hushcount.server.ledger.slot.CompactList.FIRST_PAIR_CODE;
 
-import hushcount.privacy.PlayHistory;
+import hushcount.privacy.admission.PlayHistory;
 import hushcount.server.store.RawMemory;
 import java.util.Arrays;
 

@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
  * a slot. It names its listener in full, so it does not depend on how a copy has cut the listeners into slots.
  *
  * <pre>
- * effect: listener hash (8), id fingerprint (8), listener tag (4), the event's {@linkplain hushcount.privacy.SampleAudit samples} (2),
+ * effect: listener hash (8), id fingerprint (8), listener tag (4), the event's {@linkplain hushcount.privacy.admission.SampleAudit samples} (2),
  *         the main key's change, and a change for each rollup that the event touched, by key index
  * change: the {@link Play} (8), the listener's cap state afterwards (8)
  * </pre>

@@ -1,7 +1,7 @@
 package hushcount.server.ledger.slot;
 
-import hushcount.privacy.CapAudit;
-import hushcount.privacy.PlayHistory;
+import hushcount.privacy.admission.CapAudit;
+import hushcount.privacy.admission.PlayHistory;
 import java.util.Arrays;
 
 /**

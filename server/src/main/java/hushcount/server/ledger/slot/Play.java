@@ -1,7 +1,7 @@
 package hushcount.server.ledger.slot;
 
-import hushcount.privacy.Charges;
 import hushcount.privacy.Parameters;
+import hushcount.privacy.admission.Charges;
 
 /**
  * An event on one of its keys, as one {@code long}.

@@ -1,6 +1,6 @@
 package hushcount.server.ledger.slot;
 
-import hushcount.privacy.PlayHistory;
+import hushcount.privacy.admission.PlayHistory;
 import hushcount.server.store.RawMemory;
 
 /**

@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
  *
  * <p>A listener is <i>light</i> until more than {@code lightPlays} have counted. It is judged by whole fingerprints and exact
  * minutes. After that it is <i>heavy</i>, and is judged by the first bits of each fingerprint, and by minutes that are
- * {@linkplain hushcount.privacy.PlayHistory#coarsened coarsened} towards its latest play's. Both only raise charges.
+ * {@linkplain hushcount.privacy.admission.PlayHistory#coarsened coarsened} towards its latest play's. Both only raise charges.
  *
  * <p>The judge applies this to all of a heavy listener's plays, also to those that are still stored in full. So a
  * verdict does not depend on when the slot was repacked, which other listeners' events decide.

@@ -1,8 +1,8 @@
 package hushcount.server.ledger.slot;
 
 import hushcount.privacy.Calibration;
-import hushcount.privacy.CapAudit;
-import hushcount.privacy.SampleAudit;
+import hushcount.privacy.admission.CapAudit;
+import hushcount.privacy.admission.SampleAudit;
 import hushcount.server.store.RawMemory;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

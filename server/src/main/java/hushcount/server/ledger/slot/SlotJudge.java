@@ -1,10 +1,10 @@
 package hushcount.server.ledger.slot;
 
-import hushcount.privacy.Admission;
 import hushcount.privacy.Calibration;
-import hushcount.privacy.CapRule;
-import hushcount.privacy.PlayHistory;
-import hushcount.privacy.SampleAudit;
+import hushcount.privacy.admission.Admission;
+import hushcount.privacy.admission.CapRule;
+import hushcount.privacy.admission.PlayHistory;
+import hushcount.privacy.admission.SampleAudit;
 import hushcount.wire.ByteWriter;
 import hushcount.wire.EventColumns;
 import hushcount.wire.LittleEndian;
@@ -44,7 +44,7 @@ public final class SlotJudge {
     }
 
     /**
-     * Sets the price of the next events' keys with this index, as a step of {@link hushcount.privacy.Charges}' ladder. It
+     * Sets the price of the next events' keys with this index, as a step of {@link hushcount.privacy.admission.Charges}' ladder. It
      * starts at 0, which is a price of 1. Any other needs exact charges, and must be the same for a key all day.
      */
     public void setPriceStep(int keyIndex, int step) {

@@ -4,13 +4,13 @@ import static hushcount.server.ledger.slot.SlotJudge.CAPACITY;
 
 import hushcount.formats.Minutes;
 import hushcount.privacy.Activity;
-import hushcount.privacy.Admission;
 import hushcount.privacy.Delays;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.RuleVersions;
 import hushcount.privacy.Tallies;
 import hushcount.privacy.TallyRule;
+import hushcount.privacy.admission.Admission;
 import hushcount.server.identity.Genesis;
 import hushcount.wire.ByteWriter;
 import hushcount.wire.EventColumns;

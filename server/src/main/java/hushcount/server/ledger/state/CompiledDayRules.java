@@ -1,10 +1,10 @@
 package hushcount.server.ledger.state;
 
-import hushcount.privacy.Admission;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.KeySpec;
 import hushcount.privacy.PreferredKeys;
 import hushcount.privacy.Prices;
+import hushcount.privacy.admission.Admission;
 import hushcount.server.catalogue.PriceTables;
 import hushcount.wire.ByteWriter;
 import hushcount.wire.EventBatch;

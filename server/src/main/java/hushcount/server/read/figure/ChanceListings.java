@@ -2,9 +2,9 @@ package hushcount.server.read.figure;
 
 import hushcount.formats.Minutes;
 import hushcount.privacy.KeyCodec;
-import hushcount.privacy.KnownKeys;
 import hushcount.privacy.Prices;
 import hushcount.privacy.Tree;
+import hushcount.privacy.adaptive.KnownKeys;
 import hushcount.server.read.release.Release;
 import java.util.ArrayList;
 import java.util.HashMap;

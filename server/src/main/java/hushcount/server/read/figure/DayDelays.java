@@ -1,11 +1,11 @@
 package hushcount.server.read.figure;
 
 import hushcount.formats.Minutes;
-import hushcount.privacy.DelayedEvents;
-import hushcount.privacy.DelayedEvents.Arrivals;
-import hushcount.privacy.DelayedEvents.Noisy;
 import hushcount.privacy.Delays;
 import hushcount.privacy.KeyCodec;
+import hushcount.privacy.estimate.DelayedEvents;
+import hushcount.privacy.estimate.DelayedEvents.Arrivals;
+import hushcount.privacy.estimate.DelayedEvents.Noisy;
 import hushcount.server.read.release.Period;
 import hushcount.server.read.release.Release;
 import hushcount.server.read.release.Stop;

@@ -1,7 +1,7 @@
 package hushcount.server.read.figure;
 
-import hushcount.privacy.DelayedEvents;
 import hushcount.privacy.Tallies;
+import hushcount.privacy.estimate.DelayedEvents;
 import hushcount.server.read.release.Period;
 import hushcount.server.read.release.Release;
 import hushcount.server.read.release.Room;

@@ -2,8 +2,8 @@ package hushcount.server.read.row;
 
 import hushcount.formats.output.Column;
 import hushcount.privacy.KeyCodec;
-import hushcount.privacy.KnownKeys;
 import hushcount.privacy.Parameters;
+import hushcount.privacy.adaptive.KnownKeys;
 import hushcount.server.read.figure.Reading;
 import hushcount.server.read.release.Counted;
 import hushcount.server.read.release.Release;

@@ -2,9 +2,9 @@ package hushcount.server.counter.tally;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import hushcount.privacy.CapChooser;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.Rise;
+import hushcount.privacy.adaptive.CapChooser;
 import hushcount.privacy.noise.Salts;
 import hushcount.server.counter.Reference;
 import hushcount.server.counter.file.KeyHasher;

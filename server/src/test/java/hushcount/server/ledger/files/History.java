@@ -2,11 +2,11 @@ package hushcount.server.ledger.files;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import hushcount.privacy.Admission;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.Caps;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.Repeats;
+import hushcount.privacy.admission.Admission;
 import hushcount.server.ledger.slot.Effects;
 import hushcount.server.ledger.slot.Slot;
 import hushcount.server.ledger.slot.SlotJudge;

@@ -1,9 +1,9 @@
 package hushcount.server.ledger.slot;
 
-import hushcount.privacy.Admission;
 import hushcount.privacy.Calibration;
-import hushcount.privacy.CapRule;
-import hushcount.privacy.PlayHistory;
+import hushcount.privacy.admission.Admission;
+import hushcount.privacy.admission.CapRule;
+import hushcount.privacy.admission.PlayHistory;
 import hushcount.wire.Verdict;
 import java.util.ArrayList;
 import java.util.HashMap;

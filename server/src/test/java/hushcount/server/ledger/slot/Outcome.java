@@ -1,6 +1,6 @@
 package hushcount.server.ledger.slot;
 
-import hushcount.privacy.Admission;
+import hushcount.privacy.admission.Admission;
 import hushcount.wire.Verdict;
 import java.lang.reflect.Proxy;
 import java.util.Arrays;

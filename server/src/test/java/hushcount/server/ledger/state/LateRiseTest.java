@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.formats.Minutes;
 import hushcount.privacy.Calibration;
-import hushcount.privacy.CapChooser;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.Rise;
+import hushcount.privacy.adaptive.CapChooser;
 import hushcount.wire.HashRange;
 import java.util.List;
 import org.junit.jupiter.api.Test;

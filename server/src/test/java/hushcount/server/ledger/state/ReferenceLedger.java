@@ -2,12 +2,12 @@ package hushcount.server.ledger.state;
 
 import hushcount.formats.Minutes;
 import hushcount.privacy.Activity;
-import hushcount.privacy.Admission;
-import hushcount.privacy.CapRule;
 import hushcount.privacy.Delays;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.Tallies;
+import hushcount.privacy.admission.Admission;
+import hushcount.privacy.admission.CapRule;
 import hushcount.server.ledger.Fixtures.Event;
 import hushcount.wire.Verdict;
 import java.util.ArrayList;

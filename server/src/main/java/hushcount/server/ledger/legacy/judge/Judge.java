@@ -3,9 +3,9 @@ package hushcount.server.ledger.legacy.judge;
 import static hushcount.server.ledger.legacy.table.EventBlock.CAPACITY;
 
 import hushcount.formats.Minutes;
-import hushcount.privacy.Admission;
-import hushcount.privacy.CapRule;
 import hushcount.privacy.Parameters;
+import hushcount.privacy.admission.Admission;
+import hushcount.privacy.admission.CapRule;
 import hushcount.server.identity.Genesis;
 import hushcount.server.ledger.legacy.table.EventBlock;
 import hushcount.server.ledger.legacy.table.ListenerDay;

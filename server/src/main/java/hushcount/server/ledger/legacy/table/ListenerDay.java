@@ -1,7 +1,7 @@
 package hushcount.server.ledger.legacy.table;
 
-import hushcount.privacy.Admission;
 import hushcount.privacy.Parameters;
+import hushcount.privacy.admission.Admission;
 import hushcount.server.store.Scratch;
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;

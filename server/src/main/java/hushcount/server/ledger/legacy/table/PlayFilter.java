@@ -2,8 +2,8 @@ package hushcount.server.ledger.legacy.table;
 
 import static hushcount.server.store.RawMemory.LINE_BYTES;
 
-import hushcount.privacy.CapRule;
 import hushcount.privacy.Tree;
+import hushcount.privacy.admission.CapRule;
 import hushcount.server.store.RawMemory;
 
 /**

@@ -3,13 +3,13 @@ package hushcount.server.ledger.legacy.table;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.formats.Minutes;
-import hushcount.privacy.Admission;
 import hushcount.privacy.Calibration;
-import hushcount.privacy.CapRule;
 import hushcount.privacy.Caps;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.Repeats;
 import hushcount.privacy.RuleVersions;
+import hushcount.privacy.admission.Admission;
+import hushcount.privacy.admission.CapRule;
 import hushcount.server.ledger.Fixtures;
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;

@@ -1,5 +1,10 @@
-package hushcount.privacy;
+package hushcount.privacy.adaptive;
 
+import hushcount.privacy.Calibration;
+import hushcount.privacy.Caps;
+import hushcount.privacy.ListingLadder;
+import hushcount.privacy.Parameters;
+import hushcount.privacy.Prices;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Optional;

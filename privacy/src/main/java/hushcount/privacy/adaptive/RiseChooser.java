@@ -1,5 +1,10 @@
-package hushcount.privacy;
+package hushcount.privacy.adaptive;
 
+import hushcount.privacy.Activity;
+import hushcount.privacy.Calibration;
+import hushcount.privacy.Delays;
+import hushcount.privacy.Rise;
+import hushcount.privacy.Tree;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;

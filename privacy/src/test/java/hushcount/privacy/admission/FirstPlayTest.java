@@ -1,8 +1,15 @@
-package hushcount.privacy;
+package hushcount.privacy.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import hushcount.privacy.CapRule.Fit;
+import hushcount.privacy.Calibration;
+import hushcount.privacy.Caps;
+import hushcount.privacy.Estimation;
+import hushcount.privacy.Parameters;
+import hushcount.privacy.PreferredKeys;
+import hushcount.privacy.RuleVersions;
+import hushcount.privacy.Tree;
+import hushcount.privacy.admission.CapRule.Fit;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;

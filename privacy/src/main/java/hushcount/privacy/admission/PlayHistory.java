@@ -1,5 +1,6 @@
-package hushcount.privacy;
+package hushcount.privacy.admission;
 
+import hushcount.privacy.Tree;
 import java.util.Arrays;
 
 /**

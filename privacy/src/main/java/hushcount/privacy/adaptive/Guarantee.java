@@ -1,5 +1,10 @@
-package hushcount.privacy;
+package hushcount.privacy.adaptive;
 
+import hushcount.privacy.Accountant;
+import hushcount.privacy.Budget;
+import hushcount.privacy.Normal;
+import hushcount.privacy.Parameters;
+import hushcount.privacy.SamplerError;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,5 +1,17 @@
-package hushcount.privacy;
+package hushcount.privacy.adaptive;
 
+import hushcount.privacy.Activity;
+import hushcount.privacy.Calibration;
+import hushcount.privacy.Caps;
+import hushcount.privacy.KeyCodec;
+import hushcount.privacy.ListingLadder;
+import hushcount.privacy.Lookups;
+import hushcount.privacy.Normal;
+import hushcount.privacy.Parameters;
+import hushcount.privacy.Prices;
+import hushcount.privacy.Require;
+import hushcount.privacy.Rise;
+import hushcount.privacy.Tree;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;

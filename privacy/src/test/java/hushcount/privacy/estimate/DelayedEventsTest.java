@@ -1,9 +1,10 @@
-package hushcount.privacy;
+package hushcount.privacy.estimate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import hushcount.privacy.DelayedEvents.Arrivals;
-import hushcount.privacy.DelayedEvents.Noisy;
+import hushcount.privacy.Delays;
+import hushcount.privacy.estimate.DelayedEvents.Arrivals;
+import hushcount.privacy.estimate.DelayedEvents.Noisy;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;

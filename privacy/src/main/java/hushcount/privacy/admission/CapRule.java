@@ -1,5 +1,18 @@
-package hushcount.privacy;
+package hushcount.privacy.admission;
 
+import hushcount.privacy.Activity;
+import hushcount.privacy.Calibration;
+import hushcount.privacy.Caps;
+import hushcount.privacy.KeySpec;
+import hushcount.privacy.Parameters;
+import hushcount.privacy.PreferredKeys;
+import hushcount.privacy.Publishing;
+import hushcount.privacy.Repeats;
+import hushcount.privacy.Require;
+import hushcount.privacy.Rise;
+import hushcount.privacy.TallyRule;
+import hushcount.privacy.Timetable;
+import hushcount.privacy.Tree;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,5 +1,8 @@
-package hushcount.privacy;
+package hushcount.privacy.admission;
 
+import hushcount.privacy.KeySpec;
+import hushcount.privacy.Prices;
+import hushcount.privacy.Tree;
 import java.util.List;
 import java.util.stream.IntStream;
 

@@ -1,9 +1,23 @@
-package hushcount.privacy;
+package hushcount.privacy.admission;
 
 import static hushcount.privacy.Tree.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import hushcount.privacy.CapRule.Fit;
+import hushcount.privacy.Activity;
+import hushcount.privacy.Additions;
+import hushcount.privacy.Budget;
+import hushcount.privacy.Calibration;
+import hushcount.privacy.Caps;
+import hushcount.privacy.Delays;
+import hushcount.privacy.Estimation;
+import hushcount.privacy.Fixtures;
+import hushcount.privacy.KeySpec;
+import hushcount.privacy.Parameters;
+import hushcount.privacy.Repeats;
+import hushcount.privacy.RollupCaps;
+import hushcount.privacy.RuleVersions;
+import hushcount.privacy.SelfSetting;
+import hushcount.privacy.admission.CapRule.Fit;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;

@@ -1,5 +1,13 @@
-package hushcount.privacy;
+package hushcount.privacy.adaptive;
 
+import hushcount.privacy.Activity;
+import hushcount.privacy.Budget;
+import hushcount.privacy.Caps;
+import hushcount.privacy.Fitting;
+import hushcount.privacy.Parameters;
+import hushcount.privacy.Rise;
+import hushcount.privacy.SamplerError;
+import hushcount.privacy.SelfSetting;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.util.List;
@@ -118,7 +126,7 @@ public final class CapChooser {
     }
 
     /** At least the sampler's error of any caps that could have been chosen for a day of self-set caps. */
-    static SamplerError largestSamplerError(Parameters day) {
+    public static SamplerError largestSamplerError(Parameters day) {
         // These caps span the scales of all others, and have the most keys. A budget that is too small for them has so
         // much
         // noise that a key's error only grows with the points.

@@ -1,5 +1,6 @@
-package hushcount.privacy;
+package hushcount.privacy.estimate;
 
+import hushcount.privacy.Delays;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -1,5 +1,13 @@
-package hushcount.privacy;
+package hushcount.privacy.admission;
 
+import hushcount.privacy.Activity;
+import hushcount.privacy.Calibration;
+import hushcount.privacy.DelaySample;
+import hushcount.privacy.Delays;
+import hushcount.privacy.Parameters;
+import hushcount.privacy.Rise;
+import hushcount.privacy.Tallies;
+import hushcount.privacy.TallyRule;
 import java.util.List;
 import java.util.stream.IntStream;
 

@@ -1,10 +1,18 @@
-package hushcount.privacy;
+package hushcount.privacy.admission;
 
 import static hushcount.privacy.Tree.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
-import hushcount.privacy.CapRule.Fit;
+import hushcount.privacy.Additions;
+import hushcount.privacy.Calibration;
+import hushcount.privacy.Caps;
+import hushcount.privacy.Fixtures;
+import hushcount.privacy.Parameters;
+import hushcount.privacy.Repeats;
+import hushcount.privacy.SelfSetting;
+import hushcount.privacy.Tree;
+import hushcount.privacy.admission.CapRule.Fit;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;

@@ -1,7 +1,16 @@
-package hushcount.privacy;
+package hushcount.privacy.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.privacy.Calibration;
+import hushcount.privacy.KeySpec;
+import hushcount.privacy.Parameters;
+import hushcount.privacy.Publishing;
+import hushcount.privacy.Repeats;
+import hushcount.privacy.RollupCaps;
+import hushcount.privacy.RollupRule;
+import hushcount.privacy.Timetable;
+import hushcount.privacy.Tree;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;

@@ -1,4 +1,7 @@
-package hushcount.privacy;
+package hushcount.privacy.admission;
+
+import hushcount.privacy.Calibration;
+import hushcount.privacy.Require;
 
 /**
  * Charges one listener's counted events again, under the caps of the main key or of one rollup, for a copy that did not

@@ -1,4 +1,7 @@
-package hushcount.privacy;
+package hushcount.privacy.admission;
+
+import hushcount.privacy.KeySpec;
+import hushcount.privacy.Tree;
 
 /**
  * Thins a listener who is heading far past self-set caps, so that the points last until midnight. It only ever refuses,

@@ -1,9 +1,16 @@
-package hushcount.privacy;
+package hushcount.privacy.admission;
 
 import static hushcount.privacy.Tree.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import hushcount.privacy.CapRule.Fit;
+import hushcount.privacy.Activity;
+import hushcount.privacy.Additions;
+import hushcount.privacy.Calibration;
+import hushcount.privacy.Caps;
+import hushcount.privacy.Fixtures;
+import hushcount.privacy.KeySpec;
+import hushcount.privacy.Parameters;
+import hushcount.privacy.admission.CapRule.Fit;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;

@@ -1,9 +1,21 @@
-package hushcount.privacy;
+package hushcount.privacy.adaptive;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import hushcount.privacy.CapChooser.Memory;
-import hushcount.privacy.CapChooser.Yesterday;
+import hushcount.privacy.Activity;
+import hushcount.privacy.Calibration;
+import hushcount.privacy.Caps;
+import hushcount.privacy.DayPlan;
+import hushcount.privacy.Fitting;
+import hushcount.privacy.Fixtures;
+import hushcount.privacy.KeySpec;
+import hushcount.privacy.Parameters;
+import hushcount.privacy.Repeats;
+import hushcount.privacy.Rise;
+import hushcount.privacy.RuleVersions;
+import hushcount.privacy.SelfSetting;
+import hushcount.privacy.adaptive.CapChooser.Memory;
+import hushcount.privacy.adaptive.CapChooser.Yesterday;
 import hushcount.privacy.noise.Publisher;
 import java.util.List;
 import java.util.SplittableRandom;

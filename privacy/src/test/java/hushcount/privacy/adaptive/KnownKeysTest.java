@@ -1,8 +1,17 @@
-package hushcount.privacy;
+package hushcount.privacy.adaptive;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import hushcount.privacy.Calibration;
+import hushcount.privacy.Caps;
+import hushcount.privacy.DayPlan;
+import hushcount.privacy.DaySecret;
+import hushcount.privacy.KeyCodec;
+import hushcount.privacy.KeySpec;
+import hushcount.privacy.Lookups;
+import hushcount.privacy.Normal;
+import hushcount.privacy.Parameters;
 import hushcount.privacy.noise.Publisher;
 import java.util.ArrayList;
 import java.util.BitSet;
