@@ -21,10 +21,25 @@ public record KeptShare(long count, double share, double stddev) {
         Require.range("kept.stddev", stddev, 0, 1);
     }
 
-    static void requireTable(List<KeptShare> table) {
-        Require.range("the number of sizes in kept", table.size(), 0, MOST_SIZES);
-        for (int row = 1; row < table.size(); row++) {
-            Require.that(table.get(row).count > table.get(row - 1).count, "kept must list its counts in rising order");
+    /**
+     * A rollup's shares for all sizes of key.
+     *
+     * @param events the raw events, of all types and keys, of the day on which they were measured
+     * @param rows by rising count
+     */
+    public record Table(long events, List<KeptShare> rows) {
+        public static final Table NONE = new Table(0, List.of());
+
+        public Table {
+            rows = List.copyOf(rows);
+            Require.range("the number of sizes in kept", rows.size(), 0, MOST_SIZES);
+            Require.that(
+                    rows.isEmpty() || events > 0,
+                    "kept needs kept_under.events, the events of the day that it describes");
+            for (int row = 1; row < rows.size(); row++) {
+                Require.that(
+                        rows.get(row).count > rows.get(row - 1).count, "kept must list its counts in rising order");
+            }
         }
     }
 }

@@ -11,10 +11,10 @@ import java.util.TreeMap;
  *
  * @param fromCatalogue those of its fields that the day's catalogue gives, so that events need not have them
  * @param where under some of its fields, the values of which a key must have one
- * @param kept what a daily rollup's estimates are made from, by rising count; empty if it has none
+ * @param kept what a daily rollup's estimates are made from
  */
 public record RollupRule(
-        List<String> fromCatalogue, Map<String, List<String>> where, Publishing publishing, List<KeptShare> kept) {
+        List<String> fromCatalogue, Map<String, List<String>> where, Publishing publishing, KeptShare.Table kept) {
     /** That of the main key, and of a rollup that only regroups its events. */
     public static final RollupRule PLAIN = new RollupRule(List.of(), Map.of(), Publishing.MINUTELY);
 
@@ -27,16 +27,15 @@ public record RollupRule(
                     "rollups.where needs a value for " + field + ", and none may be empty");
             var _ = KeyCodec.encode(0, values); // Refuses what no key can hold.
         });
-        kept = List.copyOf(Objects.requireNonNullElse(kept, List.of()));
-        Require.that(kept.isEmpty() || publishing == Publishing.DAILY, "kept needs publish = \"daily\"");
-        KeptShare.requireTable(kept);
+        kept = Objects.requireNonNullElse(kept, KeptShare.Table.NONE);
+        Require.that(kept.rows().isEmpty() || publishing == Publishing.DAILY, "kept needs publish = \"daily\"");
     }
 
     public RollupRule(List<String> fromCatalogue, Map<String, List<String>> where, Publishing publishing) {
-        this(fromCatalogue, where, publishing, List.of());
+        this(fromCatalogue, where, publishing, KeptShare.Table.NONE);
     }
 
-    public RollupRule withKept(List<KeptShare> table) {
+    public RollupRule withKept(KeptShare.Table table) {
         return new RollupRule(fromCatalogue, where, publishing, table);
     }
 

@@ -2,6 +2,7 @@ package hushcount.bench.accuracy;
 
 import hushcount.bench.Figures;
 import hushcount.bench.accuracy.RollupSample.Events;
+import hushcount.cli.plan.PlanCommand;
 import hushcount.generator.CatalogueLines;
 import hushcount.generator.EventText;
 import hushcount.generator.Model;
@@ -24,6 +25,7 @@ import java.util.concurrent.Callable;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import tools.jackson.databind.JsonNode;
@@ -41,14 +43,20 @@ public final class ReplayedRollupsBenchmark implements Callable<Integer> {
 
     private static final int LAST_MINUTE = Tree.MINUTES - 1;
 
-    @Option(names = "--config", description = "The settings, whose daily rollups must have kept shares.")
+    @Option(names = "--config", description = "The settings. Their kept shares are measured anew, on seed 1.")
     private Path config = Path.of("examples/tidewell.toml");
 
     @Option(names = "--listeners", description = "Listeners in the day.")
-    private int listeners = 6000;
+    private int listeners = 4000;
 
     @Option(names = "--seed", description = "Decides the day. A replay draws its own noise.")
     private long seed = 7;
+
+    @Option(
+            names = "--epsilon",
+            description =
+                    "At the settings' own, so few listeners would list few keys, and their tallies would tell nothing.")
+    private double epsilon = 200;
 
     private record Key(Events simulated, JsonNode row) {
         long read(String column) {
@@ -62,13 +70,14 @@ public final class ReplayedRollupsBenchmark implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        Settings settings = SettingsToml.parse(Files.readString(config));
-        Calibration calibration = Calibration.of(settings.watch().addTo(settings.privacy(), "track"));
         int day = Math.toIntExact(Replay.FIRST_DAY.toEpochDay());
         Model model = new Model(Shape.TIDEWELL_FANS.withListeners(listeners), seed).onDay(day);
-        RollupSample sample = new RollupSample(
-                model, day, calibration, IntStream.range(0, listeners).toArray());
         try (Replay replay = new Replay()) {
+            Path measured = measureKeptShares(replay.file("settings.toml"));
+            Settings settings = SettingsToml.parse(Files.readString(measured));
+            Calibration calibration = Calibration.of(settings.watch().addTo(settings.privacy(), "track"));
+            RollupSample sample = new RollupSample(
+                    model, day, calibration, IntStream.range(0, listeners).toArray());
             Path catalogue = replay.file("catalogue.csv");
             try (Writer lines = Files.newBufferedWriter(catalogue)) {
                 new CatalogueLines(model, day, day).writeTo(lines);
@@ -76,7 +85,7 @@ public final class ReplayedRollupsBenchmark implements Callable<Integer> {
             replay.run(
                     List.of(model),
                     new EventText(model)::trackId,
-                    "--config=" + config,
+                    "--config=" + measured,
                     "--catalogue=" + catalogue,
                     "--every=1d");
             new Figures()
@@ -85,6 +94,25 @@ public final class ReplayedRollupsBenchmark implements Callable<Integer> {
                     .print();
         }
         return 0;
+    }
+
+    /** As an operator would, since a table of another audience gives no estimates. */
+    private Path measureKeptShares(Path measured) {
+        int exitCode = new CommandLine(new PlanCommand())
+                .execute(
+                        "--shape=tidewell-fans",
+                        "--listeners=" + listeners,
+                        "--sample=60M",
+                        "--epsilon=" + epsilon,
+                        "--config=" + config,
+                        "--ask=artist:21k:7d:10%",
+                        "--ask=label:214k:7d:10%",
+                        "--measure-only",
+                        "--write-config=" + measured);
+        if (exitCode != 0) {
+            throw new IllegalStateException("plan ended with exit code " + exitCode);
+        }
+        return measured;
     }
 
     /** A generated catalogue has names such as "Artist 7". */
@@ -111,27 +139,30 @@ public final class ReplayedRollupsBenchmark implements Callable<Integer> {
             }
         });
         List<KeptShare> table =
-                calibration.parameters().keys().get(keyIndex).rule().kept();
+                calibration.parameters().keys().get(keyIndex).rule().kept().rows();
+        List<Key> estimated =
+                keys.stream().filter(key -> key.row.hasNonNull("estimate")).toList();
         ToDoubleFunction<Key> deviations =
                 key -> ((double) key.read("count") - key.simulated.counted().doubleValue()) / stddev;
         return new Figures()
                 .put("keys", keys.size())
                 .put("mean_deviations", mean(keys, deviations))
                 .put("rms_deviations", Math.sqrt(mean(keys, key -> Math.pow(deviations.applyAsDouble(key), 2))))
+                .put("estimates", estimated.size())
                 .put(
                         "estimates_as_simulated",
-                        keys.stream()
+                        estimated.stream()
                                 .filter(key -> key.read("estimate")
                                         == DailyEstimator.of(table, Interval.ofRow(key.read("count"), stddev))
                                                 .value())
                                 .count())
                 .put(
                         "inside_interval",
-                        keys.stream()
+                        estimated.stream()
                                 .filter(key -> key.errorOf("estimate_low") <= 0 && key.errorOf("estimate_high") >= 0)
                                 .count())
                 .put("bias_of_counts", mean(keys, key -> key.errorOf("count")))
-                .put("bias_of_estimates", mean(keys, key -> key.errorOf("estimate")));
+                .put("bias_of_estimates", mean(estimated, key -> key.errorOf("estimate")));
     }
 
     private static double mean(List<Key> keys, ToDoubleFunction<Key> figure) {

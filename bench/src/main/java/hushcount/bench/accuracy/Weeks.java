@@ -103,7 +103,7 @@ record Weeks(Calibration calibration, Publisher publisher, int keyIndex, List<Ma
     /** A rollup without estimates is read as if its caps kept everything. */
     private Week read(int draw, int key, double scale, Bots bots) {
         List<KeptShare> stated =
-                calibration.parameters().keys().get(keyIndex).rule().kept();
+                calibration.parameters().keys().get(keyIndex).rule().kept().rows();
         List<KeptShare> table = stated.isEmpty() ? List.of(new KeptShare(1L << 40, 1, 0)) : stated;
         Week week = new Week(0, 0, 0, Estimate.ZERO);
         for (int day = 0; day < DAYS; day++) {

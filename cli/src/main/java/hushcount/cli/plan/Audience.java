@@ -9,9 +9,10 @@ import java.util.Optional;
 /**
  * The listeners that a plan is for, and the sample of them that it simulates.
  *
+ * @param events those of all the listeners in a day
  * @param origin where the sample comes from, in words
  */
-record Audience(Population sample, long listeners, String origin) {
+record Audience(Population sample, long listeners, double events, String origin) {
     static Audience generated(Shape shape, int sampleEvents) {
         return generated(new Model(shape, 1), sampleEvents);
     }
@@ -22,11 +23,15 @@ record Audience(Population sample, long listeners, String origin) {
 
     static Audience generated(Population all, Shape shape, int sampleEvents) {
         int size = Math.clamp((long) (sampleEvents / shape.eventsPerListener()), 1, shape.listeners());
-        return new Audience(new EvenlySpread(all, size), shape.listeners(), "simulated listeners");
+        return new Audience(
+                new EvenlySpread(all, size),
+                shape.listeners(),
+                shape.listeners() * shape.eventsPerListener(),
+                "simulated listeners");
     }
 
     Optional<Audience> byRollup(Parameters parameters, int keyIndex) {
-        return sample.byRollup(parameters, keyIndex).map(rollup -> new Audience(rollup, listeners, origin));
+        return sample.byRollup(parameters, keyIndex).map(rollup -> new Audience(rollup, listeners, events, origin));
     }
 
     double scale() {

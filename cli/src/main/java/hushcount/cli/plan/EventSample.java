@@ -155,8 +155,12 @@ final class EventSample implements Destination {
                         Totals.grouped(busiest.getValue()),
                         Minutes.formatDay(busiest.getKey()),
                         eventsByDay.size() > 1 ? ", the busiest of " + eventsByDay.size() + " days in the input" : "");
+        long all = listeners == null ? inInput : listeners;
         return new Audience(
-                new Recorded(days, width, 0, groups.size()), listeners == null ? inInput : listeners, origin);
+                new Recorded(days, width, 0, groups.size()),
+                all,
+                busiest.getValue().doubleValue() * (double) all / (double) inInput,
+                origin);
     }
 
     private boolean isKept(long listener) {

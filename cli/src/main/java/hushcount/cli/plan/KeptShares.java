@@ -112,7 +112,7 @@ final class KeptShares {
     }
 
     /** For the sizes from the largest key's down to that of the noise, as the setting {@code kept} takes them. */
-    List<KeptShare> tableUnder(Calibration setting, double noise) {
+    KeptShare.Table tableUnder(Calibration setting, double noise) {
         double smallest = Math.clamp(noise / 2, 1, Math.max(1, largestKey()));
         List<Double> events = Stream.iterate(
                         Math.max(1, largestKey()), size -> size >= smallest, size -> size / SIZE_STEP)
@@ -135,7 +135,7 @@ final class KeptShares {
                         Math.min(1, Math.ceil(100 * Math.hypot(kept.stddev(), step / 4)) / 100)));
             }
         }
-        return table;
+        return new KeptShare.Table(Advice.rounded(audience.events()), table);
     }
 
     /** Through the product's own caps, for keys with so many raw events in a day. */

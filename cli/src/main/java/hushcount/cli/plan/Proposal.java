@@ -143,9 +143,9 @@ record Proposal(Parameters given, Parameters parameters, List<RollupForecast> cu
         /** A table that the settings came with was measured under other caps, so it never stays. */
         KeySpec withKeptShares(RollupForecast chosen) {
             KeySpec rollup = chosen.rollup();
-            List<KeptShare> table = chosen.estimated()
+            KeptShare.Table table = chosen.estimated()
                     ? shares.tableUnder(dayUnder(rollup.caps()).orElseThrow(), chosen.dailyNoise())
-                    : List.of();
+                    : KeptShare.Table.NONE;
             return new KeySpec(
                     rollup.fields(),
                     rollup.share(),

@@ -55,7 +55,7 @@ record ProposalReport(Proposal proposal, Audience audience, boolean measureOnly)
     private Optional<String> aboutLargestKey(Question question) {
         Parameters proposed = proposal.parameters();
         List<KeptShare> table =
-                proposed.keys().get(question.keyIndexIn(proposed)).rule().kept();
+                proposed.keys().get(question.keyIndexIn(proposed)).rule().kept().rows();
         if (table.isEmpty()) {
             return Optional.empty();
         }

@@ -40,8 +40,8 @@ class CatalogueRollupsIT {
             rollups = [
               { key = ["track"], share = 0.1 },
               { key = ["artist", "region"], from_catalogue = true, share = 0.1, points = 100, per_key = 8 },
-              { key = ["artist"], from_catalogue = true, publish = "daily", share = 0.1, points = 100, per_key = 4, kept_under = { points = 100, per_key = 4 }, kept = [{ count = 500, share = 0.8, stddev = 0.04 }] },
-              { key = ["label"], from_catalogue = true, publish = "daily", share = 0.1, points = 100, per_key = 8 },
+              { key = ["artist"], from_catalogue = true, publish = "daily", share = 0.1, points = 100, per_key = 4, kept_under = { points = 100, per_key = 4, events = 840 }, kept = [{ count = 500, share = 0.8, stddev = 0.04 }] },
+              { key = ["label"], from_catalogue = true, publish = "daily", share = 0.1, points = 100, per_key = 8, kept_under = { points = 100, per_key = 8, events = 1700 }, kept = [{ count = 500, share = 0.8, stddev = 0.04 }] },
               { key = ["album"], from_catalogue = true, where = { type = "save" }, publish = "hourly", share = 0.1, points = 9, per_key = 3 },
             ]
             """;
@@ -213,11 +213,16 @@ class CatalogueRollupsIT {
         assertThat(analyst.read("/v1/releases/2026-03-06T23:59:00Z/counts?key=artist")
                         .text())
                 .contains("\"estimate\":600");
-        assertThat(analyst.read("/v1/counts?label=Harbour")
-                        .require()
-                        .required("estimate")
-                        .isNull())
-                .isTrue();
+    }
+
+    @Test
+    void keptSharesOfADayWithTwiceTheEventsGiveNoEstimateJustAsNoneDo() {
+        assertThat(List.of("label=Harbour", "album_id=x1&album=Low%20Tide&type=save"))
+                .allSatisfy(key -> assertThat(analyst.read("/v1/counts?" + key)
+                                .require()
+                                .required("estimate")
+                                .isNull())
+                        .isTrue());
     }
 
     @Test

@@ -77,7 +77,8 @@ class AskTest {
 
         assertThat(rollup.share()).isEqualTo(0.1);
         assertThat(rollup.caps().perKey()).isEqualTo(4);
-        assertThat(rollup.rule().kept()).endsWith(new KeptShare(800, 0.5, 0.04));
+        assertThat(rollup.rule().kept().events()).isEqualTo(1600);
+        assertThat(rollup.rule().kept().rows()).endsWith(new KeptShare(800, 0.5, 0.04));
     }
 
     @Test
@@ -95,7 +96,8 @@ class AskTest {
         // The caps keep 40% of all these plays together, and every play of 99 artists.
         assertThat(ask(plays.stream(), "new.toml", "--ask=artist:20:7d:10%", "--measure-only")
                         .rule()
-                        .kept())
+                        .kept()
+                        .rows())
                 .extracting(KeptShare::share)
                 .containsExactly(1.0);
     }

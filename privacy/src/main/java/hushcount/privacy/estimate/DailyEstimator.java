@@ -6,7 +6,7 @@ import java.util.List;
 
 /**
  * Estimates the raw events of a daily rollup's key. Such a rollup has no tallies, so its count is divided by the share that the day's
- * plan says the caps keep of keys of that size. It reads only the published count and the plan, so it costs no privacy.
+ * plan says the caps keep of keys of that size. It reads only published values and the plan, so it costs no privacy.
  *
  * <p>Published estimates follow from this arithmetic, so any change to it needs a new version of the estimator.
  * journal/daily-estimates.md has the designs that it was chosen over.
@@ -21,7 +21,24 @@ public final class DailyEstimator {
     /** An estimate is a guess if its key may keep less than this part of the usual share. */
     private static final double LEAST_PART_OF_USUAL = 1.0 / 3;
 
+    /** A table holds for days whose events are within this factor of its own day's. That leaves room for a week's rhythm. */
+    private static final double MOST_CHANGE_OF_EVENTS = 1.25;
+
     private DailyEstimator() {}
+
+    /**
+     * Whether a day is like the one on which a table was measured. Heavier listeners lose more to the caps, and in a smaller audience
+     * a key of the same count is a more popular one, which loses more too. Either shows in the day's events.
+     *
+     * @param everyone the main key's estimator over all listeners
+     */
+    public static boolean fits(KeptShare.Table table, Estimator everyone, int minute) {
+        return everyone.countedEvents(minute).stream()
+                .mapToObj(counted -> everyone.total(minute, Waypoints.NONE, Math.round(counted)))
+                .filter(raw -> !raw.withheld())
+                .mapToDouble(raw -> (double) raw.value() / (double) table.events())
+                .anyMatch(ratio -> ratio <= MOST_CHANGE_OF_EVENTS && ratio >= 1 / MOST_CHANGE_OF_EVENTS);
+    }
 
     /**
      * The estimate for one key and day.

@@ -51,19 +51,22 @@ final class RollupToml {
     }
 
     /** The table names the caps that it was measured under, so that whoever changes them cannot leave it behind. */
-    private static List<KeptShare> kept(TomlTable table, RollupCaps caps) {
+    private static KeptShare.Table kept(TomlTable table, RollupCaps caps) {
         List<KeptShare> kept = table.withMembers("kept", "count", "share", "stddev").tables("kept").stream()
                 .map(RollupToml::keptShare)
                 .toList();
-        TomlTable under = table.withMembers("kept_under", "points", "per_key").table("kept_under");
-        if (!kept.isEmpty()
-                && !(Objects.equals(under.positiveInteger("points", Caps.MAX_POINTS), caps.points())
-                        && Objects.equals(under.positiveInteger("per_key", Caps.MAX_PER_KEY), caps.perKey()))) {
+        TomlTable under =
+                table.withMembers("kept_under", "points", "per_key", "events").table("kept_under");
+        if (kept.isEmpty()) {
+            return KeptShare.Table.NONE;
+        }
+        if (!(Objects.equals(under.positiveInteger("points", Caps.MAX_POINTS), caps.points())
+                && Objects.equals(under.positiveInteger("per_key", Caps.MAX_PER_KEY), caps.perKey()))) {
             throw new IllegalArgumentException(
                     "kept holds only for the points and per_key in kept_under, and the rollup has others."
                             + " Remove both settings, and let 'hushcount plan --ask' measure them again");
         }
-        return kept;
+        return new KeptShare.Table(Math.round(requireNonNullElse(under.number("events"), 0.0)), kept);
     }
 
     private static KeptShare keptShare(TomlTable row) {
@@ -122,10 +125,12 @@ final class RollupToml {
         if (own.repeats() != null) {
             lines.add("repeats = " + SettingsToml.quoted(own.repeats()));
         }
-        if (!rule.kept().isEmpty()) {
-            lines.add("kept_under = { points = " + own.points() + ", per_key = " + own.perKey() + " }");
+        if (!rule.kept().rows().isEmpty()) {
+            lines.add("kept_under = { points = " + own.points() + ", per_key = " + own.perKey() + ", events = "
+                    + rule.kept().events() + " }");
             lines.add("kept = [");
             rule.kept()
+                    .rows()
                     .forEach(row -> lines.add("  { count = " + row.count() + ", share = " + row.share() + ", stddev = "
                             + row.stddev() + " },"));
             lines.add("]");

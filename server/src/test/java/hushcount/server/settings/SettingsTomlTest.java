@@ -148,11 +148,12 @@ class SettingsTomlTest {
             rollups = [{key = ["track"], share = 0.1, publish = "weekly"}]   => rollups.publish must be
             rollups = [{key = ["track"], share = 0.1, where = "type=save"}]  => rollups.where must be
             rollups = [{key = ["track"], share = 0.1, where.type = []}]      => needs a value for type
-            rollups = [{key = ["track"], share = 0.1, publish = "daily", points = 9, per_key = 3, kept_under = {points = 8, per_key = 3}, kept = [{count = 5, share = 0.5, stddev = 0}]}] => measure them again
-            rollups = [{key = ["track"], share = 0.1, publish = "hourly", points = 9, per_key = 3, kept_under = {points = 9, per_key = 3}, kept = [{count = 5, share = 0.5, stddev = 0}]}] => kept needs publish
-            rollups = [{key = ["track"], share = 0.1, publish = "daily", points = 9, per_key = 3, kept_under = {points = 9, per_key = 3}, kept = [{count = 5, share = 0.5, stddev = 0}, {count = 5, share = 0.5, stddev = 0}]}] => rising order
-            rollups = [{key = ["track"], share = 0.1, publish = "daily", points = 9, per_key = 3, kept_under = {points = 9, per_key = 3}, kept = [{count = 5}]}] => needs a count, a share and a stddev
-            rollups = [{key = ["track"], share = 0.1, publish = "daily", points = 9, per_key = 3, kept_under = {points = 9, per_key = 3}, kept = [{count = 5, share = 77, stddev = 0}]}] => kept.share
+            rollups = [{key = ["track"], share = 0.1, publish = "daily", points = 9, per_key = 3, kept_under = {points = 8, per_key = 3, events = 70}, kept = [{count = 5, share = 0.5, stddev = 0}]}] => measure them again
+            rollups = [{key = ["track"], share = 0.1, publish = "hourly", points = 9, per_key = 3, kept_under = {points = 9, per_key = 3, events = 70}, kept = [{count = 5, share = 0.5, stddev = 0}]}] => kept needs publish
+            rollups = [{key = ["track"], share = 0.1, publish = "daily", points = 9, per_key = 3, kept_under = {points = 9, per_key = 3, events = 70}, kept = [{count = 5, share = 0.5, stddev = 0}, {count = 5, share = 0.5, stddev = 0}]}] => rising order
+            rollups = [{key = ["track"], share = 0.1, publish = "daily", points = 9, per_key = 3, kept_under = {points = 9, per_key = 3, events = 70}, kept = [{count = 5}]}] => needs a count, a share and a stddev
+            rollups = [{key = ["track"], share = 0.1, publish = "daily", points = 9, per_key = 3, kept_under = {points = 9, per_key = 3, events = 70}, kept = [{count = 5, share = 77, stddev = 0}]}] => kept.share
+            rollups = [{key = ["track"], share = 0.1, publish = "daily", points = 9, per_key = 3, kept_under = {points = 9, per_key = 3}, kept = [{count = 5, share = 0.5, stddev = 0}]}] => needs kept_under.events
             watch.share = 0.3|[[rollups]]|key = ["track"]|share = 0.7        => watch.share must be under
             [privacy]|epsilon = 2,5                  => line 2 (epsilon = 2,5)
             [time]|lateness = 1h                     => line 2 (lateness = 1h)

@@ -35,6 +35,9 @@ import org.jspecify.annotations.Nullable;
 public final class DayFigures {
     private static final int MOST_GROUPS = 500;
 
+    /** Its tallies tell whether a daily rollup's kept shares fit the day. */
+    private static final Group EVERYONE = new Group(0, List.of(), false);
+
     private record Noise(int keyIndex, int since, int minute) {}
 
     private final Release release;
@@ -42,7 +45,7 @@ public final class DayFigures {
     private final Prices prices;
     private final int midnight;
     private final Map<Noise, Double> stddevs = new HashMap<>();
-    /** By key, and null for one that stands alone; empty on a day without estimates. */
+    /** By key, and null for one of a rollup without estimates; empty on a day without estimates. */
     private final List<@Nullable Group> groups;
 
     private final GroupEstimators estimators;
@@ -60,16 +63,23 @@ public final class DayFigures {
         Map<Group, Group> distinct = new LinkedHashMap<>();
         groups = keys.stream()
                 .filter(_ -> parameters.estimation().enabled())
-                .<@Nullable Group>map(key -> !parameters.hasTallies(KeyCodec.keyIndex(key, 0))
-                        ? null
-                        : distinct.computeIfAbsent(
-                                new Group(
-                                        KeyCodec.keyIndex(key, 0),
-                                        Tallies.groupOf(parameters, key),
-                                        preferences.contains(key, 0, key.length)),
-                                first -> first))
+                .<@Nullable Group>map(key -> groupOf(key, preferences))
+                .<@Nullable Group>map(group -> group == null ? null : distinct.computeIfAbsent(group, first -> first))
                 .toList();
         estimators = lookUp.estimators(release, List.copyOf(distinct.keySet()), minutes);
+    }
+
+    private @Nullable Group groupOf(byte[] key, PreferredKeys.Filter preferences) {
+        Parameters parameters = release.parameters();
+        int keyIndex = KeyCodec.keyIndex(key, 0);
+        if (parameters.hasTallies(keyIndex)) {
+            return new Group(keyIndex, Tallies.groupOf(parameters, key), preferences.contains(key, 0, key.length));
+        }
+        return keptSharesOf(key).rows().isEmpty() ? null : EVERYONE;
+    }
+
+    private KeptShare.Table keptSharesOf(byte[] key) {
+        return release.parameters().keys().get(KeyCodec.keyIndex(key, 0)).rule().kept();
     }
 
     /** The position after the longest run of keys, from a position on, whose groups' estimators can be held at once. */
@@ -107,6 +117,7 @@ public final class DayFigures {
     public Figure total(int key, int minute, Waypoints waypoints, long count) {
         return figure(
                 key,
+                minute,
                 Interval.ofRow(count, stddev(key, minute, minute)),
                 estimator -> estimator.total(minute - midnight, waypoints, count));
     }
@@ -114,27 +125,24 @@ public final class DayFigures {
     public Figure change(int key, int since, int minute, long before, Waypoints waypoints, long count) {
         return figure(
                 key,
+                minute,
                 Interval.ofChange(count - before, stddev(key, since, minute)),
                 estimator -> estimator.change(since - midnight, minute - midnight, before, waypoints, count));
     }
 
-    private Figure figure(int key, Interval published, Function<Estimator, Estimate> question) {
-        if (groups.isEmpty()) {
+    private Figure figure(int key, int minute, Interval published, Function<Estimator, Estimate> question) {
+        Group group = groups.isEmpty() ? null : groups.get(key);
+        if (group == null) {
             return new Figure(published, null);
         }
-        Group group = groups.get(key);
-        if (group == null) {
-            List<KeptShare> kept = release.parameters()
-                    .keys()
-                    .get(KeyCodec.keyIndex(keys.get(key), 0))
-                    .rule()
-                    .kept();
-            return new Figure(published, kept.isEmpty() ? null : DailyEstimator.of(kept, published));
+        KeptShare.Table kept = keptSharesOf(keys.get(key));
+        if (!kept.rows().isEmpty()) {
+            boolean fits = estimators.ask(group, everyone -> DailyEstimator.fits(kept, everyone, minute - midnight));
+            return new Figure(published, fits ? DailyEstimator.of(kept.rows(), published) : null);
         }
         return new Figure(
                 published,
-                estimators.estimate(
-                        group, estimator -> question.apply(estimator.atPrice(prices.stepOf(keys.get(key))))));
+                estimators.ask(group, estimator -> question.apply(estimator.atPrice(prices.stepOf(keys.get(key))))));
     }
 
     /** Of a running total if the minutes are the same. Many keys share it, and it takes longer than all else. */

@@ -2,7 +2,6 @@ package hushcount.server.read.figure;
 
 import hushcount.formats.Minutes;
 import hushcount.privacy.Tallies;
-import hushcount.privacy.estimate.Estimate;
 import hushcount.privacy.estimate.Estimator;
 import hushcount.privacy.estimate.HeavyListening;
 import hushcount.privacy.estimate.filter.Estimators;
@@ -45,7 +44,7 @@ final class GroupEstimators {
     }
 
     /** Synchronized, since estimators remember what they have worked out. */
-    synchronized Estimate estimate(Group group, Function<Estimator, Estimate> question) {
+    synchronized <T> T ask(Group group, Function<Estimator, T> question) {
         return question.apply(Objects.requireNonNull(byGroup.get(group)));
     }
 
