@@ -40,6 +40,7 @@ bug of the last round of testing: who found it, its cause, the fix and the test.
 | | [years-of-days.md](years-of-days.md) | The view after years of days |
 | | [listener-tables.md](listener-tables.md) | A table for each listener, checkpoints that merge, and cheaper rollups from the catalogue |
 | | [large-machines.md](large-machines.md) | Why light listeners cost more than in 3.0.0, and what local changes gained |
+| | [written-bytes.md](written-bytes.md) | Packed effects, and rows that are never written |
 | | [store-speed.md](store-speed.md) | Why the new ledger misses its targets for processor time, and what each change gained |
 | | [slots.md](slots.md) | A slot that is its own image, two bytes a key, lists that rollups share, and their costs |
 | | [raft.md](raft.md) | Choosing Ratis, and replacing its transport |

@@ -1,7 +1,7 @@
 # The main job on three large nodes
 
 **Light listeners still cost much more than in 3.0.0, and one shared disk does not hold 1.5 million of their events a second** ([H94](bugs/H94.md)). This entry says where the time and the bytes go,
-and what local changes gained. All runs are `bench/run peer`, with three nodes on one 32-core AMD EPYC virtual machine.
+and what local changes gained. All runs are `bench/run peer`, with three nodes on one 32-core AMD EPYC virtual machine. [written-bytes.md](written-bytes.md) has what came next.
 
 ## Where the time goes
 

@@ -1,4 +1,4 @@
-# H94: three large nodes take only a million light events a second (open)
+# H94: three large nodes on one disk do not hold 1.5 million light events a second (open)
 
 **How it showed.** `bench/run peer --cases hushcount` was offered 1.5 million events a second. It acknowledged 0.94 to 1.19 million, on 6 of 32 cores.
 
@@ -20,10 +20,11 @@ The disk was saturated, with about 500 bytes written and 280 read for each event
 - A snapshot reads at most one older outbox file in a minute, syncs none again, and waits for the newest on its own thread. With [G15](G15.md)'s fix, that raised the median from 175,100 to 204,000 events per CPU-second.
 - A few large machines start with two ledger shards each, which doubles the time that an answer may take and the threads that judge.
 - Several smaller costs are gone; [large-machines.md](../large-machines.md) has each one's gain.
+- Effects are packed, and on an overloaded disk most rows are never written. That took an event from 515 bytes to 385; see [written-bytes.md](../written-bytes.md).
 
-**What is left.** The machine's disk writes 400 MB a second once its host's cache is full, and the three nodes would need about 720. So about every 30 s the rate falls to half.
+**What is left.** The machine's disk writes 400 MB a second once its host's cache is full, and the three nodes need about 580. So about every 30 s the rate falls, and events wait for up to 8 s.
 An event also takes more processor time than in 3.0.0, since three copies check, store and merge each effect. The same entry has the profile, and what a cure would cost.
 
 **Not chosen.** Several lanes for one shard in the client would leave its one judging thread half busy or more. Sending as soon as 1 MiB waits was in the three runs with the first fix, and changes nothing in a backlog.
 
-**Tests.** `OutboxTest.snapshotsReadOneOlderFileInAMinuteAndSoAllInTurn`, `FoundingTest.aFewLargeMachinesLeadSeveralLedgerShardsEachAlsoAfterAnAbandonedDay`. `WrittenBytesTest` shows what is left.
+**Tests.** `OutboxTest.snapshotsReadOneOlderFileInAMinuteAndSoAllInTurn`, `FoundingTest.aFewLargeMachinesLeadSeveralLedgerShardsEachAlsoAfterAnAbandonedDay`. `EffectPackerTest`, `HeldRowsTest` and `WaitingSnapshotTest` cover the last change. `WrittenBytesTest` shows what is left.

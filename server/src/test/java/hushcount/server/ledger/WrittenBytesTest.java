@@ -21,7 +21,7 @@ class WrittenBytesTest {
     private static final long T0 = Minutes.startMillis(NOON);
     private static final int EVENTS = 100_000;
 
-    /** With its log and its counters, each of three nodes then writes a third of 480 MB a second at 1.5 million events. */
+    /** With its log and its counters, each of three nodes then writes a third of 440 MB a second at 1.5 million events. */
     private static final int MOST_BYTES_AN_EVENT = 24;
 
     @Test
