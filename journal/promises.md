@@ -1,6 +1,6 @@
 # The promises, and what checks each
 
-A model that wrote none of the code listed these for 4.0.0, from the project's brief and the manual. Each heading links to the exact wording.
+A model that wrote none of the code listed these for 4.0.0, from the project's brief and the manual, and went through the list again once the manual had been rewritten. Each heading links to the exact wording.
 A test was matched to a promise by the manual or by its methods' names, and was not read through. **Unchecked** marks what no test or run was found for.
 
 | Check | Is |
@@ -32,8 +32,11 @@ A test was matched to a promise by the manual or by its methods' names, and was 
 | A refusal has a cause, and is final for its request. Under self-set caps it lasts the day. | Record, Runs, `LateTryTest` |
 | Short fingerprints only overstate, and refuse at most about 0.03% of what fits. | Runs, `SlotModelTest`. The record allows 1%. |
 | `retry` comes within 8 s, and a stuck shard holds up no other. | `DispatcherTest`. The record reports a miss without failing. |
+| The Java client retries until there is a verdict, keeps within its memory, and runs on Java 17. | Record, Runs, `HushcountClientTest`, `JavaExampleIT` |
+| Producers of earlier releases need no upgrade. | Runs, with 3.0.0's client and examples. **Unchecked** by any test that runs an old client. |
 | Files as people save them give the same events as clean ones, or a named refusal. | `EventReaderTest`, `MisleadingInputTest` |
 | The Python client and the Kafka connector skip nothing and count nothing twice. | `PythonClientIT`, `KafkaIT`, `ConnectorIT` |
+| Records that Kafka deleted unread are reported, and a schema registry's fault skips none. | `ConnectorIT`, `BookmarksTest`, `SchemaRegistryIT` |
 | Verdict totals are exact, or say what they lack. | Record, `VerdictLossesTest` |
 
 ## Answers to [analysts](../docs/reference/http-api.md#reading)
@@ -47,6 +50,8 @@ A test was matched to a promise by the manual or by its methods' names, and was 
 | What a node keeps in memory is never stale. | `ChartsTest`. Only Runs cover a rollback, an abandoned day, a restore and expiry. |
 | Rollups keep their own caps. Hourly and daily ones, and the watch list, also see capped events. | Record, Runs, `CatalogueRollupsIT` |
 | A day is counted with its own catalogue, and a new one changes no count. | `ChangingCatalogueIT` |
+| An exported catalogue reads back. A duet counts for both artists, and once in a sum. | `CatalogueImportTest`, `CatalogueRollupsIT` |
+| A search ignores case, accents and the kind of apostrophe. | `SearchTest` |
 | Intervals cover 95%, and an estimate that could be far off is null. | Runs for counts; `EstimateErrorsTest`, `EstimatesIT` |
 | A late feed is marked, at most one mover in twenty is chance, and local days add up. | `DelayedFeedIT`, `MoversTest`, `LocalDaysTest` |
 | A request within the limits fits a small heap, and one beyond them is refused. | `LargeReadIT`, `LongKeysIT`, `HttpIT` |
@@ -59,8 +64,10 @@ A test was matched to a promise by the manual or by its methods' names, and was 
 | One emptied, old or damaged disk is refilled, and is never believed meanwhile. | Record, Runs, `SoakTest`, `DamageTest` |
 | Adding, draining, splitting and moving lose no id, cap or closed day. | Record, Runs, `MembershipIT` |
 | A restored day reads as before. Revoked tokens stay revoked, and the budget counts lost days. | `TotalLossIT`, `BackupFolderIT` |
+| Any one damaged file of a backed-up day is rebuilt. | `ParityTest`, `BackupFolderIT` |
+| No day expires early, by a wrong clock or by a change of the retention. | `RetentionTest`, `ExpiryGuardTest` |
 | An object store keeps all but about the last minute, and serves old days unchanged. | `ObjectStoreIT`. **Unchecked** on Amazon's service, and with the record running. |
-| Folders and backups of formats 1 to 3 open whole. | `StoredFormatsIT`, `StoredLedgersIT` |
+| Folders and backups of formats 1 to 3 open whole, an open day included. | Runs, `StoredFormatsIT`, `StoredLedgersIT` |
 | A rolling upgrade loses nothing, and can be undone until it is finalized. | `UpgradeIT`, with a release made for the trial |
 
 ## [Privacy](../docs/internals/privacy.md)
@@ -70,10 +77,12 @@ A test was matched to a promise by the manual or by its methods' names, and was 
 | Keys, rollups, tallies, activity and delays share one budget, and days add up as reported. | `AccountantTest`, `NeighboursTest`, `SpentBudgetTest` |
 | Noise has its stated size, the same bits everywhere, and no link between keys or days. | Record, Runs, `NoiseTest`, `GoldenTest` |
 | Exact charges, rises and prices keep each listener's norm within the points. | Runs, `CapRuleTest`, `RiseTest`, `PricesTest` |
+| New settings wait for an unfrozen day, and a rise of the caps changes no earlier value. | Runs, `CalendarTest`, `RisingCapsIT` |
 | One listener never changes another's verdict, short of overload. | `SlotModelTest`, `JudgingTest` |
 | Copies audit their leader, and halt the cluster if it overcounts. | `FaultyLeaderTest`. **Unchecked** on real processes. |
 | Listing, known keys, prices and next day's caps read only published values, but for the floor. | `ListingTest`, `KnownKeyListingTest`, `PublishedOnlyTest` |
 | A rollback that can be seen halts the cluster. One that cannot gets fresh noise. | Record, Runs, `SnapshotIT`, `SaltGuardTest`, `ObjectStoreIT`. **Unchecked** on real ZFS and LVM. |
+| A cluster that starts from copies of its first folders spends no budget unasked. | `FoundingTest`, `TotalLossIT` |
 | Listeners leave disk and memory at midnight plus the lateness, also without a leader. | Runs, `KeyErasureTest`, `LeaderlessErasureIT`. **Unchecked:** nothing searches a process's memory. |
 | Errors, order and time do not show whether a key was played. | `ReadTest`, `ReadWorkTest`, `TokenLimitsTest`, and the audit's timings |
 
@@ -95,12 +104,27 @@ A test was matched to a promise by the manual or by its methods' names, and was 
 | A node that is killed, paused or cut off costs time and needs no operator. | Record, Runs, `DeadPeerIT` |
 | That time is a few seconds. | Measured only. The record reports a miss without failing. |
 | Lasting defects of one disk or link stop neither verdicts nor releases. | `OrdealsIT` |
-| A full disk or full memory gives `retry`, and heals. | `FullDiskIT`, `FullNodesTest`. **Unchecked:** no test fills a real node's memory. |
+| A full disk or full memory gives `retry`, and heals. | `FullDiskIT`, `FullNodesTest`, `HeapShrinkingIT`. **Unchecked:** no test runs a node against the kernel's limit on its memory. |
+| Leads go where their listeners fit. Where they fit nowhere, verdicts wait and stay right. | Runs, `LeadsWithinMemoryTest`, `LeadPlannerTest` |
+| A backlog slows the intake before it delays a failover or a release. | `BacklogsTest`, `PeerCapacityTest` |
+| A silent zone is not rebuilt for 30 minutes, nor a node under maintenance at all. | `OutageTest`, `MaintenanceTest` |
+| Without the controller, published minutes can be read for a minute. | `ReadsWithoutControllerIT` |
+| The controller logs no change that breaks one of its invariants. | `InvariantsTest` |
 | One wrong clock costs nothing. | `WrongClockIT` |
 | A counter copy or relay that miscounts is never published. | `DisagreementIT`, `ShuffleTest` |
 | `status` names the way out, and each way out loses only what it says. | `RecoverIT`, `LostLedgerIT`, `WithholdingIT` |
 | Disk, memory and threads stay level as days pass. | `EnduranceIT` |
 | The systemd unit, the image and the Helm chart run a cluster. | `ChartIT` runs the chart's commands. **Unchecked** under systemd, Docker and Kubernetes. |
+
+## [The manual](../README.md#manual) itself
+
+| Promise | Checked by |
+|---|---|
+| The guides' commands print what the pages show. | `AnalystGuidesIT`, `OperatorGuidesIT`. **Unchecked:** the blocks that a page marks as not run, and commands for a cluster named `prod`. |
+| The reference has every command, setting, metric and route. | `ReferencePagesTest` |
+| The demo runs from a fresh clone, and the release archive runs without the checkout. | Runs, `DemoIT` |
+| A mistyped setting, or an address in place of a path, is refused by name. | `SettingsTomlTest`, `PathArgumentsTest` |
+| `plan` forecasts the useful share within its range. | `PlanAgainstReplayIT` |
 
 ## The independent runs
 
@@ -109,7 +133,8 @@ They use three to six node processes on one machine, and find what a client coul
 | Recorder | Aims at |
 |---|---|
 | Every try and read | HTTP and Java producers, all kinds of reads, and one fault after another. It works out each listener's norm from the tree's definition, and each key's price from its published `stddev`. |
-| Heavy listeners | Millions of events, more than the nodes can take, through splits, a drain, midnight and the lateness. Every key and rollup is compared with the verdicts. |
+| Large state | Ten million events or more through three Java clients, under power cuts and the other faults, with splits, a drain, short memory, midnight and the lateness. Old batches are sent again, half of their counted events with another key. Every row of every release, and of a rollup, is compared with the verdicts. |
+| Earlier releases | A real cluster of 1.0.0, 2.0.0 or 3.0.0 publishes with noise, backs up, and stops with a minute open. The new build must give the same answers from its folders, a day later, and from its backup after a total loss. |
 | Large minutes | Minutes of 2 to 4 MiB of journal. The power is cut as each is published, and a journal is then damaged or deleted, or a disk emptied. Last, every ledger is lost too, so the minute cannot be counted again. |
 | A node's memory | One node runs on, with its answers kept, while the controller's nodes are put back. At each step of the way out it must answer as a node that has just started. |
 
