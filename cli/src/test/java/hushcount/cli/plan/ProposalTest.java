@@ -8,7 +8,9 @@ import static org.assertj.core.api.Assertions.within;
 import hushcount.cli.send.RefusalSamples;
 import hushcount.cli.send.Row;
 import hushcount.privacy.Calibration;
+import hushcount.privacy.KeptShare;
 import hushcount.privacy.Parameters;
+import hushcount.server.settings.Settings;
 import hushcount.server.settings.SettingsToml;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -49,7 +51,7 @@ class ProposalTest {
             }
             sample.add(row);
         }
-        return Proposal.search(sample.busiestDay(null), GIVEN, options.questions);
+        return Proposal.search(sample.busiestDay(null), GIVEN, options.questions, 0);
     }
 
     @Test
@@ -83,6 +85,17 @@ class ProposalTest {
 
         assertThat(proposed).extracting(RollupForecast::answers).containsExactly(false, true);
         assertThat(proposed.getFirst().rollup().share()).isEqualTo(0.1);
+    }
+
+    @Test
+    void theProposedSettingsSayWhatTheirCapsKeepAndCanBeReadBack() throws IOException {
+        Parameters proposed = ask("artist:8k:4d:1%").parameters();
+        Settings usual = Settings.DEFAULT;
+        String written = SettingsToml.format(
+                new Settings(proposed, usual.lateness(), usual.earliness(), 0, null, usual.watch()));
+
+        assertThat(proposed.keys().get(1).rule().kept().rows()).endsWith(new KeptShare(8000, 1, 0));
+        assertThat(SettingsToml.parse(written).privacy()).isEqualTo(proposed);
     }
 
     @Test
