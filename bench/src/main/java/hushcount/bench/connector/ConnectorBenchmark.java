@@ -87,7 +87,8 @@ public final class ConnectorBenchmark implements Callable<Void> {
                 long plays = fill(broker, topic, format);
                 List<String> command = new ArrayList<>(List.of(launcher.toString(), "send", "--json", "--until-end"));
                 command.addAll(List.of("--kafka", broker, "--topic", topic, "--group", topic));
-                command.addAll(List.of("--schema-registry", registry, "--dir", cluster.toString()));
+                command.addAll(List.of("--dir", cluster.toString()));
+                command.addAll(format == Encoding.JSON ? List.of() : List.of("--schema-registry", registry));
                 command.addAll(List.of(LAYOUT.split(" ")));
                 Figures run = time(command, plays).put("topic", topic).put("launcher", launcher.toString());
                 run.print();

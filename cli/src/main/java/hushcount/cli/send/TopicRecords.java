@@ -12,7 +12,10 @@ import org.apache.kafka.common.TopicPartition;
 final class TopicRecords {
     private static final int MOST_INVALID_AT_FIRST = 100;
     private static final int SKIPPED_WORTH_A_NOTE = 10_000;
-    /** Handing records to other cores doubles the processor time of reading them, so a reader that keeps up does not. */
+    /**
+     * Handing records to other cores doubles the processor time of reading them, so a reader that keeps up does not.
+     * Nor does a reader of plain JSON, which takes no longer to read than to hand over.
+     */
     private static final long LAG_WORTH_ALL_CORES = 100_000;
 
     private final RecordReader.Rules rules;
@@ -75,7 +78,7 @@ final class TopicRecords {
         followFields();
         for (TopicPartition partition : polled.partitions()) {
             String source = sourceOf(partition);
-            if (lag > LAG_WORTH_ALL_CORES) {
+            if (lag > LAG_WORTH_ALL_CORES && rules.registry() != null) {
                 passOnAllCores(source, polled.records(partition), destination);
             } else {
                 for (ConsumerRecord<byte[], byte[]> record : polled.records(partition)) {
