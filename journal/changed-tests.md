@@ -598,3 +598,12 @@ The same reader checked the tests that earlier readings had found weaker.
 
 **Privacy.** The same reader followed the inputs of the two changes in `privacy`. The ladder of thresholds gets its refused share from the day before's published tallies, through the look-ups that any analyst has.
 A daily rollup's estimate is a function of its published count and of a table in the day's plan, which neither the caps nor the noise read. That table comes from `plan`, whose output on real events is not private, and the manual says so.
+
+## Pacing bursts and reads
+
+| Test | Change |
+|---|---|
+| `BacklogsTest` | G15's case is no longer expected to fail, and now wants the highest pressure at 8 s, not just some. |
+| `CountingBacklogTest` | A round names its ledger. The short rounds between the full ones are another ledger's, and the assertions are as before. The same ledger's short round now ends a backlog, which a new case holds. |
+| `ReadPaceTest` | The burst is 40 ms, not 400, so two cases reach the same waits after 180 and 1,800 fewer reads. H112's case asked that large reads delay every read. It moved to `TurnsTest`, where they delay only large ones, by at least as much. |
+| `EventReaderFuzzTest` | A nested member no longer forces a line through Jackson, so an escaped name does. The case now also checks that the scanner takes the undamaged line. |

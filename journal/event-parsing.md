@@ -71,3 +71,11 @@ machine. With the JDK's blocking client, reused bodies and no string for each ve
 
 On an idle machine that was already warm, in the order Java client, HTTP, HTTP, Java client, the two ratios were 0.65 and 0.59. HTTP
 adds 1.8 to 2.1 µs to an event, of which 0.3 are in the sender.
+
+## Nested records
+
+Topics mostly hold nested records, often with times as numbers. The first went to Jackson after the scanner had given up, and the second through a regular expression and a `BigDecimal`. The scanner, now `PlainObjects`, follows objects and arrays, and
+whole numbers have a short cut. [The connectors' entry](connectors.md#a-faster-connector) has the figures.
+
+HTTP ingest was left as it is. On a quiet machine it made 0.67 to 0.72 of the Java client's events per CPU-second, in three runs. In a profile on a busy one, the HTTP threads had 16% of a node's time, and nothing stood out in them:
+parsing 30%, reading the socket with TLS 16%, filling the buffer 11% and writing the answer 10%.

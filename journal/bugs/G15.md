@@ -15,6 +15,21 @@ those bars were set under the old salt. So the close set them all again while th
 
 **Not possible.** Skipping the noise of keys far under the threshold. A Gaussian is bounded only by 16.2, and that much on one level of the tree reaches the threshold.
 
-**What is left.** A node of one core still acknowledges such a burst faster than it counts it, since events are slowed only once the counters have been behind for 10 s. A rise of the caps is known only at the seal, so that release still waits for one short bar for each unlisted key.
+**The second cause.** A node of one core still acknowledged such a burst faster than it counted it, unless it could set its threads' priorities. With them the release took 1.8 s, and without them 9.6 s. Events were slowed only after 10 s of backlog, and then so gently that a small node felt it after about 40 s.
+That patience was meant for counters that recount after a start.
 
-**Tests.** `CandidatesTest` and `NoiseWorkUnderElectionsTest` count the Gaussians. `SamplerTest` and `GoldenTest` hold the bits. `BacklogsTest` has the part that is left, as a known bug.
+**Its fix.** `CountingBacklog` tells the two apart: a backlog is a recount only if the counters have not reached that ledger's newest rows since a copy was loaded. Any other slows events from 2 s on, and fully at 8 s.
+So short a grace needs an exact signal. One full answer a second used to count as a lasting backlog, even if the counters rested in between. Now a backlog ends as soon as every ledger's last answer was short.
+
+| The same burst without `CAP_SYS_NICE`, in turn, on a core that other work shared | Events took, s | The release, s |
+|---|---|---|
+| Before | 36, 33 | 9.9, 4.8 |
+| After | 47, 35 | 3.1, 2.5 |
+
+The work is the same, so producers now do the waiting that the release did. `Plan.publisher` also got a short cut, for the 5% of the counters' time that it had in a profile. It was not timed apart.
+
+**Not tried.** A bar costs about 4 µs, of which the key's HMAC and AES schedule take a third, and its Gaussians nearly half. Both are part of the stored format.
+
+**What is left.** A rise of the caps is known only at the seal, so that release still waits for one short bar for each unlisted key.
+
+**Tests.** `CandidatesTest` and `NoiseWorkUnderElectionsTest` count the Gaussians. `SamplerTest` and `GoldenTest` hold the bits. `BacklogsTest` and `CountingBacklogTest` have the second fix.
