@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -29,6 +30,7 @@ import org.slf4j.LoggerFactory;
 public final class Snapshotter {
     private static final Logger LOGGER = LoggerFactory.getLogger(Snapshotter.class);
     private static final long LEAST_GAIN_BYTES = 1 << 20;
+    private static final int SHORT_REPLAYS_A_SEGMENT = 8;
     /** Waiting must save a fair part of all writes, to be worth the longer replay after a crash. */
     private static final int MOST_LOG_A_SPARED_BYTE = 3;
 
@@ -162,6 +164,25 @@ public final class Snapshotter {
             write(run.driver(), false);
         } finally {
             nodeTurn.release();
+        }
+    }
+
+    /**
+     * For an orderly stop. A snapshot of links spares the next start a replay, which is several times slower before the code is compiled.
+     * It is left out if the node's other replicas take too long over theirs.
+     */
+    public void writeBeforeStop(RatisRun run) throws IOException, InterruptedException {
+        MachineDriver driver = run.driver();
+        boolean isWorthIt = driver.decides()
+                && driver.keepsStateInFiles()
+                && run.log().weightBetween(files.snapshotLabel().index(), driver.appliedIndex())
+                        > tuning.segmentBytes() / SHORT_REPLAYS_A_SEGMENT;
+        if (isWorthIt && mayFit() && nodeTurn.tryAcquire(tuning.purgeDelay().toNanos(), TimeUnit.NANOSECONDS)) {
+            try {
+                writeAsAsked(driver);
+            } finally {
+                nodeTurn.release();
+            }
         }
     }
 
