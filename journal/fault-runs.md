@@ -43,6 +43,42 @@ Meanwhile it adds two or three nodes, which splits each ledger shard in four, an
 
 The last five have stored format 4. The two largest runs compare each event's two verdicts and the eight largest counts, not every value. Acknowledgements stalled for up to 32 s.
 
+### Before the release of 4.0.0
+
+A model that had written none of the code ran these, with [its own recorders](promises.md#the-independent-runs). Up to seed 212 the machine's load was
+as much as twelve times its cores, so waits were not judged. Runs have three nodes, squared caps and no noise, unless they say otherwise.
+A cluster that *grows* gets two more nodes, and drains one.
+
+| Commit | Run | Seed | Faults | Events | Clock |
+|---|---|---|---|---|---|
+| 496ae996 | Large state: 8,000 points, growing | 201 | 7 | 15.6 million | Across midnight |
+| 496ae996 | Every try and read: self-set caps, four nodes, growing | 202 | 9 | 226,000 | Past midnight plus the lateness |
+| 496ae996 | Large state: 900 points, nodes of 800 MiB whose leads did not fit | 203 | 11 | 12.5 million | 27 minutes |
+| 66cc6306 | Large state: 12,000 points, a large machine's limits | 205 | 11 | 19.6 million | Past midnight plus the lateness |
+| 66cc6306 | Large state: 900 points, 3.0.0's client, and an upgrade from 3.0.0 under load | 206 | 7 | 12.0 million | Past midnight plus the lateness |
+| 66cc6306 | Every try and read: self-set caps, a catalogue, real noise, four nodes, growing | 207 | 10 | 284,000 | Past midnight plus the lateness |
+| 66cc6306 | Large state: 1.5 million light listeners, exact charges, nodes of 1 GiB, growing | 208 | 11 | 19.2 million | 34 minutes |
+| 66cc6306 | `bench/run faults`, `large.toml`, four nodes | 209 | 7, and the rollback | 243,000 acknowledged | Past midnight plus the lateness |
+| 66cc6306 | Saturation: 400,000 events a second offered under self-set caps, 88% of them capped | 210 | 9 | 26.0 million | 28 minutes |
+| 16ec4aac | Large state: a large machine's limits, every disk frozen for a quarter of a second at a time | 211 | 6 | 13.4 million | Across midnight |
+| 16ec4aac | The same, with long keys | 212 | 5 | 11.3 million | Across midnight |
+
+**One bug turned up,** in a node's log and not in any answer. In run 212 a node was killed as a counter wrote its first checkpoint of the day. After the restart
+it set that torn file aside and wrote a new one from the journal, but went on reading the old file's mapping. That load failed with a memory fault.
+A unit test gave the same error, and showed that the next load heals it, also on a lone node.
+
+**Two alarms were the recorder's own mistakes.**
+
+- Runs 201 and 203 reported too many events capped although they had room. A run without faults did the same, and the cause was that `late` events were taken
+  for capped ones. So those two runs say nothing on that promise. Once that was mended, short fingerprints refused at most 0.006% of events.
+- In run 212, 53 refused events came back as `duplicate`. Their resend crossed midnight just after a power cut, and the verdict named the new day's first minute. That is
+  what the client's own retry gives. The rule now holds only within the day of the first send, and all counts agreed with those verdicts.
+
+**Short memory cost much time.** In run 203 all three nodes said that their leads did not fit. While another fault was under way, verdicts all but stopped, and
+the oldest batch waited 208 s. All were answered within 50 s of the faults' end.
+
+Run 212 also met Ratis's [harmless error on stepping down](library-assumptions.md). Runs 211 and 212 were meant to crash a node that holds rows unsaved, but none was seen to hold any.
+
 ## On separate machines
 
 [Results](../journal/earlier-results.md#faults-on-separate-machines) has the newest runs.

@@ -122,7 +122,7 @@ A test was matched to a promise by the manual or by its methods' names, and was 
 |---|---|
 | The guides' commands print what the pages show. | `AnalystGuidesIT`, `OperatorGuidesIT`. **Unchecked:** the blocks that a page marks as not run, and commands for a cluster named `prod`. |
 | The reference has every command, setting, metric and route. | `ReferencePagesTest` |
-| The demo runs from a fresh clone, and the release archive runs without the checkout. | Runs, `DemoIT` |
+| The demo runs from a fresh clone, and the release archive runs without the checkout. | Runs, `DemoIT`, `UpIT` |
 | A mistyped setting, or an address in place of a path, is refused by name. | `SettingsTomlTest`, `PathArgumentsTest` |
 | `plan` forecasts the useful share within its range. | `PlanAgainstReplayIT` |
 
