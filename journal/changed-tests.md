@@ -582,7 +582,12 @@ A model that had written none of them read every change to an existing test sinc
 | `WrongClockIT` | **Looser** on verdicts, and the old demand was wrong, since a part that is forwarded again rightly comes back as `duplicate`. A duplicate enters the expected count, so false ones still fail it. |
 | `PaperCluster` | Stricter: every change that a test commits must now keep the controller's invariants. |
 | `PlacementReconcilerTest` | As strict. The older cases pass a view of age zero, which is what they assumed. |
-| The rest | New cases, paths and signatures. |
+| `BacklogsTest`, `EventReaderFuzzTest` | Stricter. |
+| `CountingBacklogTest` | As strict for several ledgers. One ledger's short round now ends its backlog by design, and a case holds that. |
+| `ReadPaceTest`, `TurnsTest` | As strict: the waits are still exact, for the shorter burst. H112's case now demands 3.5 to 4 s, where it demanded over 3. |
+| The dashboard's `profile.test.js` | As strict. It expects 700 plays for 790, since compared albums now cover the same hours. |
+| `CatalogueRollupsIT` | As strict, though an hourly rollup now stands for one without kept shares. |
+| The rest | New cases, paths, wording and signatures. |
 
 The same reader checked the tests that earlier readings had found weaker.
 
@@ -596,8 +601,9 @@ The same reader checked the tests that earlier readings had found weaker.
 | `SlotTest` | As strict. The two lost checks read a counter that no longer exists. Ids must still all be found, with under 0.5% of false hits. |
 | `FullNodesTest`, `LeadPlannerTest` | Mended: each case of `FullMemoryTest` and `StoringPlannerTest` has a counterpart, except those about a copy that only stores. |
 
-**Privacy.** The same reader followed the inputs of the two changes in `privacy`. The ladder of thresholds gets its refused share from the day before's published tallies, through the look-ups that any analyst has.
-A daily rollup's estimate is a function of its published count and of a table in the day's plan, which neither the caps nor the noise read. That table comes from `plan`, whose output on real events is not private, and the manual says so.
+**Privacy.** The same reader followed the inputs of each change in `privacy`. None touches the noise, the charging of events or the proof. The ladder of thresholds gets its refused share from the day before's published tallies, through the look-ups that any analyst has.
+A daily rollup's estimate is a function of its published count, the published tallies and a table in the day's plan, which neither the caps nor the noise read. That table comes from `plan`, whose output on real events is not private, and the manual says so.
+The look-ups for prices now skip the keys that were listed, which the published rows tell.
 
 ## Pacing bursts and reads
 
