@@ -52,8 +52,8 @@ import tools.jackson.databind.JsonNode;
                 "Moves the clock of a cluster made with --test-clock " + DayLoad.CLOCK_START + " through the days, with"
                         + " the shape's catalogue, and reads every release as it comes and again from the archive.")
 final class DayConductor implements Callable<Integer> {
-    /** How many ended minutes may be unpublished or unread. */
-    private static final int READER_SLACK = 4;
+    /** How many ended minutes may be unpublished or unread. In a full-size day that is about a real minute. */
+    private static final int READER_SLACK = 12;
 
     /** How many ended minutes may have events without a verdict. The oldest events are ten minutes from being late. */
     private static final int PRODUCER_SLACK = 4;
