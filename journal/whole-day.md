@@ -223,3 +223,5 @@ A producer took 2.1 µs an event, and the cache worked.
 - The producers needed only 1.5 µs an event, so four of their nine machines were a waste of a tenth of the budget. The run was stopped at 03:55 and went on 25 s later with five, for which `--resume` was written.
 - The shards split twice, from 01:05 and from about 03:55. During the second wave and the moves after it, the cluster took 10 to 16 million.
 - At 05:50 two servers had no idle time, the next busiest had 40%, and the median 63%. Those two gave up their leads, and one was 1.3 GB behind with its checkpoints by 07:10.
+- At 09:44 it went on with three machines of producers, and the releases were allowed to fall 12 minutes behind, not 4.
+- **At 09:53 the host took a server away, and events waited 470 s.** Ledger 278 was then left with one sound copy and one on the slowest machine. Its third copy became a voter 448 s after the group had left the lost one out.
