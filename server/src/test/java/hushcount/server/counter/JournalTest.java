@@ -45,6 +45,41 @@ class JournalTest {
         }
     }
 
+    @ParameterizedTest(name = "{0} bytes")
+    @ValueSource(ints = {0, 100})
+    void aDaysFirstMinuteReplacesALogThatACrashLeftWithoutACheckpoint(int tornBytes) throws IOException {
+        try (var cluster = new CounterCluster(root, 7, Parameters.DEFAULT, MIDNIGHT, NODE)) {
+            crashBeforeCheckpointsOf(MIDNIGHT, cluster);
+            Files.createDirectories(cluster.file(NODE, 0, DAY, "log").getParent());
+            Files.write(cluster.file(NODE, 0, DAY, "log"), new byte[tornBytes]);
+            cluster.ledgers.trimThrough(MIDNIGHT);
+
+            cluster.start(NODE);
+            cluster.playThrough(MIDNIGHT + 1);
+            cluster.awaitWhole();
+            new Expect(cluster, DAY).everySeries();
+        }
+    }
+
+    @Test
+    void aLogReadsItsFirstCheckpointFromTheNewFileAndNotFromTheOneSetAside() throws IOException {
+        try (var cluster = new CounterCluster(root, 7, Parameters.DEFAULT, MIDNIGHT, NODE);
+                var journal = new Journal(
+                        Environment.SYSTEM,
+                        crashBeforeCheckpointsOf(MIDNIGHT, cluster).getParent(),
+                        0);
+                var log = new DayLog(cluster.file(NODE, 0, DAY, "log"))) {
+            Files.createDirectories(cluster.file(NODE, 0, DAY, "log").getParent());
+            Path torn = Files.write(cluster.file(NODE, 0, DAY, "log"), new byte[100]);
+            journal.follow(MIDNIGHT + 1);
+            log.recover();
+            Files.move(torn, root.resolve("aside"));
+
+            var contents = log.append(journal.checkpointAfter(0, DAY, null).orElseThrow());
+            assertThat(contents.commit().lastSinceEpoch()).isEqualTo(MIDNIGHT);
+        }
+    }
+
     @ParameterizedTest(name = "cut short: {0}")
     @ValueSource(booleans = {true, false})
     void theMinuteOfATornJournalIsCountedAgain(boolean cutShort) throws IOException {

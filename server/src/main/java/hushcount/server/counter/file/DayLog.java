@@ -126,6 +126,8 @@ public final class DayLog implements AutoCloseable {
         long start = before == null ? 0 : before.file().byteSize();
         if (before == null) {
             Directories.create(Objects.requireNonNull(path.getParent()));
+            // A file that was mapped and held no checkpoint may have been set aside since.
+            mapping = MemorySegment.NULL;
         }
         try (FileChannel channel = FileChannel.open(path, CREATE, READ, WRITE)) {
             if (channel.size() < start) {
