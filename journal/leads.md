@@ -21,6 +21,8 @@ From models that tested or fixed 3.0.0. None is shown to be a bug, unless it say
 - Seen once: around a stop by SIGTERM, a node logged counter shards as damaged by `ClosedByInterruptException`. Its counts were the same after the restart.
 - Seen once, 4 s after a node's restart: Ratis logged `available = -1 < 0` while it answered a proposal. By Ratis 3.3.0's code, a leader that steps down closes its count of pending requests while another thread may be returning a permit. It does no harm, since `MachineDriver` has answered the proposal by then.
 - Not run by the last testers of the core: over 12 nodes, overload, a steady clock that freezes, a rollback of all disks.
+- Seen once: a node that was away for 10 s was offered a snapshot of a shard that had just split, though the log should have reached back a minute.
+- A node that returns after a split begins to copy the child's files, until its own replay of the parent has made them.
 - `PeerTrust` takes certificates that are not valid yet, and has had no independent review.
 
 ## Backups and the operator's tools

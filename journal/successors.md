@@ -35,7 +35,7 @@ Counter shards move freely already, and zones are respected.
 
 ## What the next real run showed
 
-[The results](../docs/results.md#waits-after-faults) have its figures. Single faults came near their targets, and it found two things that local runs had not, since their threads all ranked alike.
+[Its figures](#the-figures-of-the-real-runs) are below. Single faults came near their targets, and it found two things that local runs had not, since their threads all ranked alike.
 
 - A returning node took one to three minutes to lead again, partly because it [copied its files](bugs/returning-copies.md).
 - After the power cut all slots were open within 27 s, yet one shard answered `busy` until 52 s. The cause is not known. Three changes followed, none measured by itself: parts wait with the judge while slots open
@@ -51,6 +51,30 @@ It had those changes, 1.1 to 1.3 GB led by each node, and one slow machine.
 - Shards went on splitting while that node was away.
 - After the power cut one node came to lead 17 shards. A cold winner defers for only 8 s, and the controller moves leads only to copies that have read all their files.
 - That node counted 2.9 GB of slots, and the kernel killed it at 3.74 GB. By reading, its budget counted a slot that is still to be opened as memory that it could give back, so the budget grew with every opening that waited. That is mended, but the run has not been repeated.
+
+## The figures of the real runs
+
+[`bench/run recovery`](../docs/internals/benchmarks.md#waits-after-faults) on six one-core, 4 GiB virtual machines after `hushcount train`, at 60% of the rate at which they were filled. Their disks read about 600 MB/s, their
+processors differ by up to twice, and their network takes part of the core. Each column is one run, and gives the longest wait of a probe in seconds, with the release lag in brackets.
+
+| | Target, with 2 GB | Before successors (ae53e75b) | With them (bd67ec6c) | With more state, and one machine that could not keep up |
+|---|---|---|---|---|
+| GB led by a node | | 1.3 to 1.7 | 0.7 to 0.9 | 1.1 to 1.3 |
+| Events a second | | 709,000 | 938,000 | 347,000 |
+| No fault | | 14 | 0.4 (0.9) | |
+| One kill | 3 | 90 | 2.2 (0.9), and **5.2** at another | **18** (10) |
+| One kill after saturation | 5 | 75 | 3.8 (1.7) | **Not recovered** |
+| A second fault | 15 | 68 | **18** (28) | |
+| A power cut | 15 | 99 | **52** (36) | **Not recovered** after 4 minutes |
+| A graceful restart | 1 | 97 | **1.4** (1.9) | **42 and more** (2.0) |
+| A drain | 3 | 132 | **3.6** (2.0), in the power cut's backlog | |
+
+**The targets are missed at the size that they are set for.** The middle run had half the first one's state, so those two are no fair comparison. Its counts were right and every event got a verdict.
+After a restart its cluster was whole in 65 s, against a target of 15. The first run was overloaded throughout, and ended with 81 million events unanswered.
+
+In the last run the killed node never caught up, so each later fault was a second one, and the leads no longer fit the 1.7 GB that a node had for slots. One disk was full by the time of the restart. After the power cut that node led 17 of about 40 shards, and the kernel killed it for lack of memory 3 minutes later. Nothing restarted it, and the counts were not checked.
+
+[cold-starts.md](cold-starts.md) goes on from here.
 
 ## The compilers at a start
 
