@@ -566,6 +566,7 @@ These tests pinned the former first day, which had 120 paced points that never r
 | `PreferredKeysIT`, and three cases of `PreferredKeysTest` | Deleted with the choosing of preferred keys. `PricesIT` takes the first one's place. `StoredFormatsIT` reads a day that 3.0.0 published with preferred keys, and goes on with it. |
 | Other tests of preferred keys | They take a fixed filter. |
 | `profile.test.js`, albums aligned by their times | It expected 790 for the older album: its first 48 hours, beside 25 of the newer one. That was [the bug](bugs/misleading-answers.md). It now expects 700, and 25 hours in both captions. |
+| `questions.test.js`, a rollup's own caps | It follows the budget card's new sentence, with the same two numbers. |
 
 ## Two first leads
 

@@ -1,7 +1,7 @@
 // A row has a count and an estimate, each with several columns. A reader gets one figure, its interval, and a word for its quality.
 // The commands' tables follow the same rules, in Answer.java.
 import { el } from "./dom.js";
-import { estimateOf, figureOf, formatNumber, isSaturated, standsClear } from "./figures.js";
+import { estimateOf, figureOf, formatNumber, isSaturated, isUnmeasured, standsClear } from "./figures.js";
 
 const GOOD_WITHIN = 0.1;
 const FAIR_WITHIN = 0.3;
@@ -28,7 +28,7 @@ export function answerOf(row, column) {
   if (!count) return undefined;
   const figure = estimateOf(row, column) ?? count;
   const { value, low, high } = figure;
-  const saturated = isSaturated(row, column);
+  const saturated = isSaturated(row, column) || isUnmeasured(row, column);
   // The mark is about one key's total today. A longer period has its own interval to go by.
   const unconfirmed = row?.unconfirmed && column === "count";
   const reach = Math.max(high - value, value - low) / value;

@@ -34,6 +34,12 @@ const beside = (row, column, name) => row?.[column === "change" ? `change_${name
 export const isSaturated = (row, column) => beside(row, column, "saturated") === true;
 
 /**
+ * Whether nothing measured what the caps refused, as for an hourly rollup.
+ * @type {(row: Row | undefined, column: "count" | "change") => boolean}
+ */
+export const isUnmeasured = (row, column) => beside(row, column, "saturated") === null;
+
+/**
  * @param {Row | undefined} row
  * @param {"count" | "change"} column
  * @returns {Estimate | undefined} none on a day without estimates, or if it is saturated
@@ -56,5 +62,5 @@ export function estimateOf(row, column) {
  */
 export const inUnitOf = (view) => (row) =>
   view.caps.per_key === 1
-    ? { ...row, estimate: null, saturated: null, change_estimate: null, change_saturated: null }
+    ? { ...row, estimate: null, saturated: false, change_estimate: null, change_saturated: false }
     : row;

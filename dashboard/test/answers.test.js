@@ -242,3 +242,10 @@ test("marks a key that may be listed by chance", async () => {
   await shows(page, "#caveat", "Perhaps nobody has played it");
   await shows(page, "#figures .quality", "Cannot be told from zero");
 });
+
+test("calls a count a lower bound if nothing measured what its caps refused", async () => {
+  const page = await open({ page: "artist", name: "Beyoncé", "only.region": "GB" });
+  await alter(page, /v1\/counts/, (body) => body.replaceAll(/("change_(?:estimate\w*|saturated)":)[^,}]+/g, "$1null"));
+  await page.reload();
+  await shows(page, "#profile-totals", "or more at least");
+});

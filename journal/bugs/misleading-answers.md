@@ -12,6 +12,7 @@ Every figure was right. Each answer left out what it covered, so the reader supp
 | `type=plays`, `region=us` and a title in place of an id read as small audiences. | Hints from listed keys and the catalogue | `AnalystsIT` |
 | `early` and `late` named neither the clock nor the limit, and a dry run passed such events. | `/v1/ingest/clock`, and advice from `send` | `AnalystsIT` |
 | Refusals had no remedy, blamed the operator, or began with `keys[0]:`. | They name the field to add or leave out. | `AnalystsIT` |
+| The dashboard called a daily rollup's count after caps `good`. So did tables, if only the period's last day had an estimate. | Both say `at least`. | `answers.test.js`, `TerminalRowsTest` |
 
 **Options that lost.**
 

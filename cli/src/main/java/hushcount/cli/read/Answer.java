@@ -93,8 +93,8 @@ public record Answer(
         if (!count.isNumber()) {
             return new Answer(count, null, null, Quality.UNKNOWN, Watch.of(row));
         }
-        // An hourly or daily rollup has nulls here, since nothing measures what its caps refuse.
-        boolean unmeasured = row.path("saturated").isNull();
+        // It is null if nothing measured what the caps refused on one of the figure's days, as for an hourly rollup.
+        boolean unmeasured = row.path(prefix + "saturated").isNull();
         boolean saturated = !listeners && (unmeasured || isSet(row, prefix + "saturated"));
         boolean estimated =
                 !listeners && !saturated && row.path(prefix + "estimate").isNumber();

@@ -85,6 +85,14 @@ class TerminalRowsTest {
     }
 
     @Test
+    void aWeekOfWhichOnlyTheLastDayHasAnEstimateIsALowerBound() {
+        TerminalRows week = of(
+                "'change': 900, 'change_low': 880, 'change_high': 920, 'change_estimate': null, 'change_saturated': null");
+
+        assertThat(lines(week)).endsWith("t; 900; 880 or more; at least");
+    }
+
+    @Test
     void anUnlistedKeyMayBeMisspelt() {
         assertThat(of("'listed': false").notes()).anyMatch(note -> note.contains("check the spelling"));
     }
