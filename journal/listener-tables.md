@@ -76,6 +76,24 @@ The estimate for this design was 430 ns of judging and 210 for a follower with l
 | Rows derived from effects | An effect holds a key's hash, and a row needs its text. |
 | Warm followers that hold only images | It would spare their replay, but a takeover would then wait for all tails. |
 
+## Earlier times
+
+These are nanoseconds an event in two runs of fc261c4b, side by side with the ledger of 3.0.0, on a machine that ran only benchmarks. A *warm* follower keeps its listeners in memory.
+
+| Listeners | Leader | Follower: cold; warm | 3.0.0, both judges | Ratio: cold; warm | Aim |
+|---|---|---|---|---|---|
+| `tidewell` | 1,214 to 1,228 | 359 to 362; 468 | 2,352 to 2,394 | **0.82**; 0.91 | 0.5 |
+| `realistic` | 1,273 to 1,277 | 458 to 462; 584 to 586 | 1,044 to 1,069 | **2.1**; 2.3 | 1 |
+
+This entry's slots were timed only beside that ledger, in single runs on a busy machine. Times are for three copies with cold followers, and the last column is scaled from the table above.
+
+| Listeners | These; that ledger | One warm follower: these; that ledger | Ratio to 3.0.0 |
+|---|---|---|---|
+| `tidewell` | 1,601; 1,721 | 469; 399 | **About 0.76** |
+| `tidewell`, exact charges | 1,827; 2,008 | 536; 442 | |
+| `realistic` | 1,661; 1,928 | 561; 500 | **About 1.8** |
+| Under `examples/tidewell.toml`'s rollups, one run after the other | 6,390; 10,245 | 1,506; 1,540 | |
+
 ## Still to try
 
 - **Warm followers and opening pay for the leader's gain.** Cells of four bytes for heavy listeners would halve their tables.
