@@ -39,6 +39,22 @@ The old build has no clean power cut: one waited 53 s with half of each core, an
 
 `LoadOrder` first made a split's child wait 13 s for its parent's followers. A shard that is ordered to split now loads everywhere at once.
 
+## Handshakes wait for the core
+
+Some loaded copies got their lead only 5 to 12 s later. The kernel's `schedstat` showed a likely cause. In the 20 s after a second fault, the thread for TLS handshakes ran for 0.5 s and waited 7 to 9 s
+for the core. The threads that move the gates and pass leads on waited up to 5 s. All have the lowest priority.
+
+[A patch](../experiments/urgent-handshakes) ranks them with the verdicts, unless 16 handshakes wait. In the first 16 s they then waited at most 2.4 and 1.5 s.
+
+| | Events a second | Second fault: wait; lag | Restart: wait; whole | Power cut: wait; lag |
+|---|---|---|---|---|
+| Without it | 665,000 | 21; 19 | 2.0; over 40 | 37; 28 |
+| Without it | 594,000 | 24; 25 | 3.9; over 40 | 27; 20 |
+| With it | 559,000 | **12**; 26 | 1.9; 32 | 28; 23 |
+
+That is one run, at the lowest rate of the three. Its counts were right. **It is not in 4.0.0:** it came after the last changes, and a high priority for handshakes [once harmed a large cluster](scale.md).
+It is the first thing to try next. The carrier of virtual threads still waited 4.5 s.
+
 ## What did not help
 
 | Tried, once each | Result |
