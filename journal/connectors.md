@@ -74,4 +74,21 @@ A schema that the registry lacks stops the command unless refusals are kept: wit
 
 On a six-core virtual machine that also ran the broker, the registry and one node, 6 million nested records from one partition went through at 278,000 a second as JSON,
 237,000 as Avro and 242,000 as Protobuf, start-up included. The consumer's thread was full, so parsing moved to all cores. That gave
-[35, 27 and 17% more](../docs/results.md#from-kafka). Polling still waits for the parsing, and one partition is decompressed on one thread.
+[35, 27 and 17% more](earlier-results.md#from-kafka). Polling still waits for the parsing, and one partition is decompressed on one thread.
+
+## A faster connector
+
+All figures are single runs of `bench/run connector --launchers OLD,NEW` on a machine at a load of 60 to 300. So rates say little, and the table has the connector's processor time for a record, with its start and its compiler.
+
+| Change | Records | Before, µs | After, µs |
+|---|---|---|---|
+| JSON: the scanner reads nested records, and whole numbers as times | 3 million | 7.7 | 7.3 |
+| Avro: that scanner, buffers for each thread, no unread inner names, and a quicker text for times | 3 million | 10.4 | 9.1 |
+| Protobuf: that scanner, and `PlainMessages` in place of pruning, parsing, filling in defaults and printing | 3 million | 21.2 | 10.2 |
+| A backlog of plain JSON is read on one core | 6 million | 4.4, 4.4 | 3.6 |
+| The same for Avro (not kept: 160,000 a second against 225,000) | 6 million | 7.6, 8.8 | 7.0 |
+
+I had expected most from the scanner, and its gain is within these runs' noise. In a profile, much of the time went to fetching records and rows that another core had written. JSON made 316,000 a second on one core, and 191,000 and 298,000 on all.
+`PlainMessages` follows the scanner's rule: it refuses nothing, and a fuzz test holds it to the library's result. Polling still waits for the parsing.
+
+**The benchmark's Kafka case failed at full rate.** Its brokers keep a quarter of a minute. With an eighth of that and a cluster slower than the producer, they deleted unread records, and the connectors rightly stopped. The producer now waits for the connectors, and that run passes.

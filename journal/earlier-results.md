@@ -207,3 +207,47 @@ A small call costs two to three times as much when the machine is idle, because 
 
 `bench/run generator` measures it. On one core of a shared AMD EPYC (Zen 5) it makes 11 million realistic events a second
 as numbers, 7.5 million as bytes, and 18 million listener by listener; `counted` makes 20 and 10 million.
+
+## Many readers
+
+These are of a build on the way to 4.0.0.
+
+One run of `bench/run reads --seconds 20 --warm-seconds 45 --cases tops,risers,look_ups`: three nodes on one core each take 100,000 events a second, list 37,000 keys and publish every 20 s.
+Twenty tokens offer 5,000 reads a second over plain HTTP, of which a few are far more common than the rest. Other work shared the cores, at a load of about 100 on a 32-core AMD EPYC, and the nodes could not raise their threads' priorities.
+
+| Reads | Answered a second | Their p50; p99, ms | Verdicts' p99, ms | The release, ms |
+|---|---|---|---|---|
+| One look-up a second | 1 | 14; 32 | 211 | 307 |
+| Tops of up to 100 rows | 5,000 | 17; 531 | 623 | 1,415 |
+| Risers of up to 100 rows | 5,000 | 23; 1,639 | 523 | 1,311 |
+| Look-ups of one key | 4,991 | 57; 811 | 587 | 1,175 |
+
+## Reads with a catalogue
+
+These are of a build on the way to 4.0.0.
+
+From `bench/run interfaces`: medians of five reads of a release with a million listed keys, in five regions, on three local nodes. Other work kept the 32-core
+AMD EPYC at a load of 55 to 75, so an idle one is faster. An artist has 50 tracks and a label up to 20,000. Without a catalogue the download takes 2.5 s.
+
+| Tracks in the catalogue | 1,000 | 5 million |
+|---|---|---|
+| Storing it, once | 56 ms | 37 s |
+| The top 10, with titles | 16 ms | 15 ms |
+| The top 10 of an artist; of a search | 96 ms; 97 ms | 260 ms; 55 ms |
+| An artist's sum; its hours; a label's sum | 16 ms; 27 ms; 29 ms | 15 ms; 21 ms; 264 ms |
+| The top artists of a region; its rising artists | 0.5 s; 0.8 s | 1.2 s; 1.4 s |
+| The top artists of all regions | 2.2 s | 3.1 s |
+| The whole release as CSV | 2.4 s | 3.0 s |
+
+A ranking of groups fetches every listed row that fits its filters, so it takes about as long as their download, until the node has [merged the release](../docs/internals/releases.md#what-a-node-keeps-of-releases).
+
+## From Kafka
+
+These are of a build on the way to 4.0.0.
+
+`send --kafka --until-end` over 6 million nested records in one partition, with `--where` and `--fallback`, start-up included (391050f0's connector). The broker, the registry and one node shared its
+six-core AMD EPYC virtual machine. In the second run every event was a duplicate. **The aim of 500,000 a second is missed.**
+
+| Records a second | JSON | Avro | Protobuf |
+|---|---|---|---|
+| First run, second run | 375,000, 475,000 | 301,000, 307,000 | 282,000, 284,000 |

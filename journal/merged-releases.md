@@ -36,3 +36,20 @@ Only the chosen options were built.
 - Look-ups that all name different keys were not measured alone. Their profile is flat: the request's own thread, a seek in every run, and the hand-overs between threads.
 - [Floods still delay verdicts](bugs/H112.md).
 - Rankings over several days are kept only as whole answers.
+
+## Every route, once
+
+`bench/run interfaces` on nine cores of a 2.8 GHz Intel Xeon at a load of about 200. These are medians. None of them was profiled or improved.
+
+| Case | Time |
+|---|---|
+| `send` of one event; of a million | 6.2 s; 11.2 s |
+| `get` | 0.9 s |
+| Posting one event; 10,000 | 14 to 15 ms; 31 to 54 ms |
+| A look-up of one key; of 100; of 100,000 | 24 ms; 59 ms; 6.7 s |
+| One key's series | 146 ms |
+| A new node's first top; a top of 10,000 | 4.7 s; 0.6 s |
+| A million rows as NDJSON; CSV; Parquet | 12.4 s; 9.0 s; 8.7 s |
+| Status, verdicts, privacy and metrics | Under 7 ms each |
+
+`send` of one event stands out, at seven times a `get`.

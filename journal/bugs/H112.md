@@ -6,6 +6,26 @@
 
 **Fix.** Such a ranking starts the merge and asks the counters. So do the next seven. Later ones wait, because a flood that all went to the counters would starve the merge that is to relieve them.
 
-**What is left.** `ReadPace` charges a read at most 2 ms, so that large reads do not make small ones wait. Only thread priorities hold a flood of large reads back.
+**Changes against the first.** The shares are from profiles. The other causes were found by reading.
 
-**Tests.** `ChartsTest.oneAnalystsRankingsDoNotWaitForTheMergeThatTheyStart`. Two other tests of that class now wait for the merge before they begin; their assertions are as before. `ReadPaceTest` has the open part, as a known bug.
+| Cause | Change |
+|---|---|
+| After each release, the rankings that passed the merge made the counters scan at the verdicts' priority: up to 14% of a node, with the merges' own scans. | In a flood none passes. |
+| Reads asked the controller for the latest release, round after round, at the highest priority. The connections' thread had 8 to 10%. | The reads of a flood start together every 8 ms, and share a round. |
+| A hundred readers' threads could run at once for 400 ms. | The burst is 40 ms. |
+| All who had waited for a merge wrote their rankings at once. | They take short turns. |
+| A large read was charged at most 2 ms. | On one core, `Turns` rests as long as large reads have worked. So a lone download there can take up to twice as long. |
+
+**Measured.** One run each of `bench/run reads`, without priorities. The changes were not measured apart. **The machine's load was about 190 in the old build's run and 110 in the new one's, so the gain is not established.**
+
+| Before; after | Answered a second | Verdicts' p99, ms | The release, ms |
+|---|---|---|---|
+| One look-up a second | | 345; 205 | 491; 301 |
+| Tops | 3,821; 3,877 | 555; 535 | 1,019; 1,175 |
+| Risers | 2,828; 3,630 | 1,535; 919 | 1,031; 631 |
+| Look-ups | 1,862; 3,024 | 3,919; 319 | 1,751; 421 |
+
+**What is left.** Floods still delay verdicts. In a run with priorities, at a load of 220, they fell 20 s behind beside look-ups. Reads get their half of a core even when ingest needs more than the rest, and their work on the counters' and the connections' threads is charged at a flat 30 µs.
+The share should shrink while verdicts wait. Threads of a lower priority for floods would need no privilege, and were not built either.
+
+**Tests.** `ChartsTest`, `ReadPaceTest` and `TurnsTest`. Only the benchmark shows the open part.
