@@ -45,8 +45,8 @@ The last five have stored format 4. The two largest runs compare each event's tw
 
 ### Before the release of 4.0.0
 
-A model that had written none of the code ran these, with [its own recorders](promises.md#the-independent-runs). Up to seed 212 the machine's load was
-as much as twelve times its cores, so waits were not judged. Runs have three nodes, squared caps and no noise, unless they say otherwise.
+A model that had written none of the code ran these, with [its own recorders](promises.md#the-independent-runs). The machine's load was
+mostly three to twelve times its cores, so their waits say little. Runs have three nodes, squared caps and no noise, unless they say otherwise.
 A cluster that *grows* gets two more nodes, and drains one.
 
 | Commit | Run | Seed | Faults | Events | Clock |
@@ -62,10 +62,22 @@ A cluster that *grows* gets two more nodes, and drains one.
 | 66cc6306 | Saturation: 400,000 events a second offered under self-set caps, 88% of them capped | 210 | 9 | 26.0 million | 28 minutes |
 | 16ec4aac | Large state: a large machine's limits, every disk frozen for a quarter of a second at a time | 211 | 6 | 13.4 million | Across midnight |
 | 16ec4aac | The same, with long keys | 212 | 5 | 11.3 million | Across midnight |
+| cc3f63ea | Large state: nodes of 1.1 GiB, growing, kills during an orderly stop, and `declare-dead` after a power cut | 213 | 7 | 21.0 million | Across midnight |
+| cc3f63ea | As 211, with longer minutes | 214 | 7 | 7.1 million | 2 minutes |
+| 0b81ff20 | Large state: 900 points, nodes of 1.1 GiB, growing | 215 | 4 | 11.3 million | Past midnight plus the lateness |
+| 0b81ff20 | As 212, with the delay beneath the file system | 216 | 3 | 3.1 million | Up to midnight |
+| 0b81ff20 | As 202 | 217 | 8 | 164,000 | Past midnight plus the lateness |
+| 0b81ff20 | `bench/run faults` | 218 | 5, and the rollback | 222,000 acknowledged | Past midnight plus the lateness |
+| 0b81ff20 | Saturation: 16,000 points, exact charges | 219 | 5 | 4.0 million | 6 minutes |
+| 0b81ff20 | As 207 | 220 | 11 | 133,000 | Across midnight |
+
+**No run lost an event or gave a wrong answer, but runs 217 and 220 missed limits on time.** Nine requests took over 10 s, where `retry` is due within 8.
+Five sends of a Java client with a deadline of 1.5 s took 5.3 to 6.5 s. Four clusters and other tests shared 16 cores then. That is the likely cause, but the runs were not repeated on a quiet machine.
+In runs 214 to 216 and 219, faults came faster than nodes could restart, and the oldest batch waited 139 to 187 s.
 
 **One bug turned up,** in a node's log and not in any answer. In run 212 a node was killed as a counter wrote its first checkpoint of the day. After the restart
 it set that torn file aside and wrote a new one from the journal, but went on reading the old file's mapping. That load failed with a memory fault.
-A unit test gave the same error, and showed that the next load heals it, also on a lone node.
+A unit test gave the same error, and showed that the next load heals it, also on a lone node. It was [fixed](bugs/stale-log-mapping.md) before 0b81ff20.
 
 **Two alarms were the recorder's own mistakes.**
 
@@ -77,7 +89,12 @@ A unit test gave the same error, and showed that the next load heals it, also on
 **Short memory cost much time.** In run 203 all three nodes said that their leads did not fit. While another fault was under way, verdicts all but stopped, and
 the oldest batch waited 208 s. All were answered within 50 s of the faults' end.
 
-Run 212 also met Ratis's [harmless error on stepping down](library-assumptions.md). Runs 211 and 212 were meant to crash a node that holds rows unsaved, but none was seen to hold any.
+Run 212 also met Ratis's [harmless error on stepping down](library-assumptions.md). Runs 211, 212, 214 and 216 were meant to crash a node that holds rows unsaved, but none was seen to hold any.
+So these runs say nothing about that path, which has `HeldRowsTest`.
+
+**The 116 scripts that reproduce earlier bugs** ran once each: 97 at 496ae996, 7 at 16ec4aac and 12 at cc3f63ea. All but two passed.
+G15's release was 23.8 s late at 496ae996, and 1.4 s at cc3f63ea, which slows such bursts; the machine was less busy then too. The other looks for a snapshot file that ledgers no longer
+write, and `LedgerReplicasTest.aRemovalThatWaitsForARestoreHoldsUpNoOther` has its case. Those of G1, G4 and G6 passed again at 0b81ff20.
 
 ## On separate machines
 

@@ -61,6 +61,7 @@ A test was matched to a promise by the manual or by its methods' names, and was 
 | Promise | Checked by |
 |---|---|
 | A power cut loses nothing acknowledged or published, also while a minute is only in the journal. | Record, Runs, `JournalTest`. `FaultsIT` is too small to reach the journal. |
+| Nor does it lose rows that a large node holds unsaved for a slow disk. | `HeldRowsTest`. **Unchecked** by the runs, which did not get a node to hold any. |
 | One emptied, old or damaged disk is refilled, and is never believed meanwhile. | Record, Runs, `SoakTest`, `DamageTest` |
 | Adding, draining, splitting and moving lose no id, cap or closed day. | Record, Runs, `MembershipIT` |
 | A restored day reads as before. Revoked tokens stay revoked, and the budget counts lost days. | `TotalLossIT`, `BackupFolderIT` |
