@@ -20,6 +20,8 @@ bug of the last round of testing: who found it, its cause, the fix and the test.
 | | [self-set-caps.md](self-set-caps.md) | Choosing each day's caps, pacing heavy listeners, and rollups' own caps |
 | | [rising-caps.md](rising-caps.md) | A first day without pacing, whose caps rise within minutes if its listeners are heavy |
 | | [plan.md](plan.md) | Forecasting a large day from a small sample |
+| | [plan-questions.md](plan-questions.md) | Proposing a rollup's share and caps for an analyst's question |
+| | [heavy-days.md](heavy-days.md) | What limits the useful share of Tidewell's day, and how much of the shortfall was the benchmark's |
 | | [access.md](access.md) | Tokens for one label, enforced where reads get their counts and names |
 | Ingest | [client.md](client.md) | Hashing in the producer, batching without a fixed delay, and finding a silent leader |
 | | [client-runs.md](client-runs.md) | Encoding each event once, what that gave, and going on beside a stuck shard |
@@ -34,7 +36,8 @@ bug of the last round of testing: who found it, its cause, the fix and the test.
 | | [ledger-files.md](ledger-files.md) | Runs, images and id files, erasing by keys, and what a follower pays |
 | | [judging-in-passes.md](judging-in-passes.md) | Where a ledger's time goes, smaller records and tables, and the compiler's options |
 | | [cap-state.md](cap-state.md) | What a ledger keeps of each play, why its charges suffice, and how prices and new rollups fit |
-| | [catalogue-rollups.md](catalogue-rollups.md) | Rollups by album, artist and label, the watch list, and why a small artist's week stays too low |
+| | [catalogue-rollups.md](catalogue-rollups.md) | Rollups by album, artist and label, the watch list, and what the caps take from an artist's week |
+| | [daily-estimates.md](daily-estimates.md) | Adding back what a daily rollup's caps refuse, and noticing when the table for it no longer fits |
 | | [catalogue-history.md](catalogue-history.md) | Keeping the catalogue that each day was counted with |
 | | [merged-releases.md](merged-releases.md) | Answering rankings from a merged release |
 | | [years-of-days.md](years-of-days.md) | The view after years of days |

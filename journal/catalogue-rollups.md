@@ -54,7 +54,7 @@ So honest listeners who loop a favourite are the artist's limit, and the million
 | 1,000,000, 200 | 0.97; 0.95 | ±22% | ±13% | ±23% | ±17% |
 
 I had assumed that one ratio for all keys would be set by the majors. For artists that is wrong: from 7,000 listeners to millions they keep 0.89 to 0.85, so an estimate would come close to ±10%. For labels it is right. The eight largest keep 0.70 and
-small ones 0.95, so everyone's ratio would put a small label 15% too high. An estimate therefore needs tallies that leave the largest keys out, and these rollups have no tallies at all. That is the next thing to build.
+small ones 0.95, so everyone's ratio would put a small label 15% too high. An estimate therefore needs tallies that leave the largest keys out, and these rollups have no tallies at all. [daily-estimates.md](daily-estimates.md) has what was built.
 
 ## The ledger's time
 

@@ -32,8 +32,15 @@ The model's gain is the right share that the filter frees, spent on lower thresh
 `ListingLadder` therefore solves for the height at which a listed row is right with a chance of 75%. It takes Zipf's law for the keys' sizes, the noise, and a spread of 0.36 times the refused share that yesterday's tallies show. That one number was fitted on `albums`.
 Yesterday's share says little about a day with other caps, so such a day keeps a fixed height. So do rollups and days with preferred keys, for which nothing was fitted.
 
-[Results](../docs/results.md#known-keys-and-prices) has the held-out figures. **`fans` does not keep its 75%.** Its large keys are off by 4.6% where those of `playlists` are off by 2.9%, at refused shares of 16% and 13%, and nothing that is published shows that.
-Fitted on `fans`, the ladder would gain nothing on the other two.
+[Results](../docs/results.md#known-keys-and-prices) has the held-out figures. **With that alone, `fans` did not keep its 75%.** Its large keys are off by 4.6% where those of `playlists` are off by 2.9%, at refused shares of 16% and 13%.
+Fitted on `fans`, the ladder would gain nothing on the other two. So the spread now grows with the square of the refused share beyond 13%. That is a fit to two shapes, and no law.
+
+| Second day, 10 million listeners | A spread in proportion | With the square |
+|---|---|---|
+| `playlists`, seed 2 | 24.8 (79) | 24.8 (79) |
+| `fans`, on seeds 1 and 3, whose first days have 20.7 and 20.0 | 24.7 (73) | 22.8 (76) |
+
+So the right rows cost `fans` over a point. The last column also has [the look-ups that pass over listed keys](heavy-days.md).
 
 ## The filter is near its limit
 

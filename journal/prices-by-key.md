@@ -103,7 +103,7 @@ The heavy day is one `tidewell` region, with 70,000 listeners standing for three
 
 ### What is left
 
-- Heavy days gain least. A controller looks up only 262,144 keys, and there those are all listed already.
+- Heavy days gain least. [heavy-days.md](heavy-days.md) has what was tried for them.
 - A catalogue's new releases get no price. Their size is unknown, and the watch list serves their first two hours.
 - Neither the seeded simulation nor the fault checker runs a priced day. What the table costs a ledger for each event was not timed.
 - A tree of another shape for each size of key was not tried.

@@ -78,7 +78,7 @@ So a day is paced only if the day before shows that its points refuse over 40% o
 
 ## What is left
 
-- **`tidewell`'s first day misses its aim of 38% with 70% right.** Caps alone cannot close the gap in this benchmark. On seed 1, with at most 400 million events a region, it has 31.3 (67), while
+- **`tidewell`'s first day fell short of its aim of 38% with 70% right** ([heavy-days.md](heavy-days.md) goes on from here). Caps alone cannot close the gap in this benchmark. On seed 1, with at most 400 million events a region, it has 31.3 (67), while
   16,000 points from midnight have 34.3 (64) unpaced and 33.8 (63) paced. A last step of 50 gives 31.3 (64).
 - Services of 200 to 400 events a listener do not rise, and count 50 to 30% of their first day without a hint. Nothing paces them, so their heavy listeners count little in the evening.
   The sitting was sized at 31 per key, but a first day's 6 hide much of the demand, so it is more generous than was meant.

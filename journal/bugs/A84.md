@@ -1,0 +1,11 @@
+# A84: kept shares of another audience gave wrong estimates
+
+**Found by** the first run of `bench/run replayed-rollups`. No release had the bug.
+
+**How it showed.** With 4,000 listeners under Tidewell's example, the three largest labels' estimates were 32% low on average, and outside their intervals.
+
+**Cause.** A daily rollup's table goes by a key's count, and was applied to every day, however unlike the one that it was measured on.
+
+**Fix.** `kept_under.events` names that day's events. A day whose tallies differ from them by more than a factor of 1.25 has only counts.
+
+**Test.** `CatalogueRollupsIT.keptSharesOfADayWithTwiceTheEventsGiveNoEstimateJustAsNoneDo`.
