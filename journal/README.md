@@ -21,7 +21,7 @@ bug of the last round of testing: who found it, its cause, the fix and the test.
 | | [rising-caps.md](rising-caps.md) | A first day without pacing, whose caps rise within minutes if its listeners are heavy |
 | | [plan.md](plan.md) | Forecasting a large day from a small sample |
 | | [plan-questions.md](plan-questions.md) | Proposing a rollup's share and caps for an analyst's question |
-| | [heavy-days.md](heavy-days.md) | What limits the useful share of Tidewell's day, and how much of the shortfall was the benchmark's |
+| | [heavy-days.md](heavy-days.md) | What limits the useful share of Tidewell's day, and what was tried for it |
 | | [access.md](access.md) | Tokens for one label, enforced where reads get their counts and names |
 | Ingest | [client.md](client.md) | Hashing in the producer, batching without a fixed delay, and finding a silent leader |
 | | [client-runs.md](client-runs.md) | Encoding each event once, what that gave, and going on beside a stuck shard |
