@@ -35,3 +35,13 @@ A whole run took 937 s on 32 cores, with other work beside a part of it.
 | Another seed did not settle | The scenario had destroyed all three copies of a shard | [The scenario was narrowed](changed-tests.md) |
 | `LeaderlessErasureIT` found listeners on a disk | A race in labelling a snapshot | [N21](bugs/N21.md) |
 | `LastingFaultTest` got no acknowledgement | A failing replica won every election | [H93](bugs/H93.md) |
+
+## Times for 4.0.0
+
+Tests that wait for no real clock now reserve one core. By the classes' times, plain `bin/test` then reserves 6,700 core-seconds, from 7,700. That is 7 minutes on 16 cores before the build, so the aim of 6 is missed. It was not timed there.
+
+| Run | Result |
+|---|---|
+| `bin/test` on 2 cores that other work shared (496ae996) | 3,307 tests passed in 113 minutes, with 109 minutes of processor time |
+| `.ci/run` on 22 cores, of which other work left it 5 to 12 (c162256d) | 3,765 tests passed in 45 minutes |
+| `.ci/run` sized for 32 cores, of which it got 3 or 4 (496ae996) | Ended after 37 minutes. Its failures were time-outs, and the fault checker found only `RECOVERY` broken. |
