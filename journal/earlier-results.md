@@ -251,3 +251,44 @@ six-core AMD EPYC virtual machine. In the second run every event was a duplicate
 | Records a second | JSON | Avro | Protobuf |
 |---|---|---|---|
 | First run, second run | 375,000, 475,000 | 301,000, 307,000 | 282,000, 284,000 |
+
+## An early 4.0.0 beside Flink
+
+`bench/run peer` at e420c927, on a fresh 32-core AMD EPYC virtual machine that ran nothing else, with 1.5 million events a second offered.
+[Running the benchmarks](../docs/internals/benchmarks.md#beside-flink) has the method. **Each case ran once, for one measured minute,** in the order of the table, and passed its checks.
+
+| Case | Events per CPU-second | Taken, millions a second | Ack p99, s | Lag, s | Memory, GB |
+|---|---|---|---|---|---|
+| `heavy`, the machine's first run | 321,100 | 1.50 | 0.30 | 0.40 | 5.8 |
+| `flink_heavy` | 516,100 | 1.50 | 0.28 | 0.28 | 13.4 |
+| `flink_dedup_heavy` | 158,200 | **1.20** | 16 | 0.20 | 19.3 |
+| `hushcount`, with light listeners | 228,700 | 1.50 | 0.32 | 0.50 | 16.9 |
+| `flink` | 317,000 | 1.50 | 0.34 | 0.50 | 20.0 |
+
+| Events per CPU-second over | Measured | Target | 3.0.0, on other such machines |
+|---|---|---|---|
+| Flink's, with heavy listeners | **0.62** | 1.3 | 0.43 to 0.54 |
+| Flink's, with light listeners | **0.72** | 2.2 | About 1.4 |
+| Kafka and Flink's, without duplicates | **2.0** | 3 | Not measured |
+
+**All three targets are missed, and with light listeners 3.0.0 was twice as fast.** Kafka's producer fell behind in its run, so that ratio compares unequal rates.
+
+A first minute includes much compiling: in `heavy` the servers went from 5.3 cores to 3.2 within it. The workloads have fixed caps, so pacing's cost is not in these figures.
+Flink's memory reflects its heap's setting more than its need. The check of counts would have seen an even loss of 2.5% with light listeners, but only one of 16% under the heavy case's large caps.
+
+The cases `http` and `kafka` have no figure from a quiet machine for this release. Their target is 0.6 times the Java client's events per CPU-second; over HTTP, 2.0.0 made half.
+
+## The lag of an early 4.0.0
+
+`bench/run peer --cases CASE --minutes N`, offered 1.5 million events a second, on a 32-core AMD EPYC virtual machine with one disk that ran nothing else. Each row is one run. The builds ran in turn, and 4.0.0's had timers added to the release's steps.
+The host was busy during the light runs. The aim is a lag and an ack p99 of at most 0.3 s.
+
+| Case | Build | Verdicts, millions a second | Lag of each minute, s | Ack p99, s | Written to the disk, bytes an event |
+|---|---|---|---|---|---|
+| `heavy` | 3.0.0 | 1.50 | 1.01 | 0.54 | About 200 |
+| | 4.0.0 | 1.50 | 0.295 | 0.294 | About 320 |
+| `hushcount` | 3.0.0 | 1.45 | 3.10 | 2.4 | About 260 |
+| | 4.0.0 | **1.30** | **0.72** | **13** | About 510 |
+| | 4.0.0, five minutes | **1.15** | **0.70, 1.58, 0.54, 1.72, 1.85** | **70** | 440 to 550 |
+
+**With light listeners 4.0.0 does not keep up,** so those lags are of an overloaded cluster. Its rate swung between 0.3 and 2.0 million a second about every 30 s, with most cores idle, which points to the disk.

@@ -63,3 +63,8 @@ One more change came with these. A node's log showed a full collection of 268 ms
 | Effects that the leader has sorted by slot | Sorting them takes 1.7% over three copies, and copies need not cut their slots alike. |
 
 What remains for a copy is about 57 bytes of log, 28 of runs, 24 of checkpoints, 16 for the counters and a few for the outbox. The disk's slow phases allow 89 in all.
+
+## Over three minutes
+
+The gain in rate does not show in longer runs. With both changes, [three runs of three minutes](../docs/results.md#beside-flink) took 1.02 to 1.20 million light events a second, and an earlier build took 1.15 over five on another machine.
+So held rows may not be worth their slower restart. They need a run of that length with and without, and a fault check that reaches them; four tries at that did not.
