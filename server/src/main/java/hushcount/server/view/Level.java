@@ -18,6 +18,11 @@ public record Level(int current, int ordered) {
         return new Level(level, level);
     }
 
+    /** While this holds, members may run 4.0.0 or go back to it, so nothing may be sent or logged that it cannot read. */
+    public boolean admitsRelease4() {
+        return current <= FIRST.current;
+    }
+
     /** The rules of the days that are planned now. A release with new rules names the old ones here for the old level. */
     public RuleVersions rules() {
         return RuleVersions.NEWEST;
