@@ -44,9 +44,7 @@ final class PlainMessages {
         List<FieldDescriptor> read = type.getFields().stream()
                 .filter(field -> !wanted.named(field.getName()).isNothing())
                 .toList();
-        require(!ProtoPruner.isWellKnown(type.getFile())
-                && read.size() <= Long.SIZE
-                && type.getFields().stream().noneMatch(FieldDescriptor::isRequired));
+        require(!ProtoPruner.isWellKnown(type.getFile()) && read.size() <= Long.SIZE);
         List<Field> planned = new ArrayList<>();
         for (FieldDescriptor field : read) {
             require(isPlain(field));
@@ -92,6 +90,7 @@ final class PlainMessages {
     private static boolean isPlain(FieldDescriptor field) {
         return !field.isRepeated()
                 && !field.hasDefaultValue()
+                && !ProtoPruner.lacksType(field)
                 && switch (field.getType()) {
                     case STRING, BOOL, INT32, INT64, UINT32, UINT64, MESSAGE -> true;
                     case ENUM -> !ProtoPruner.isWellKnown(field.getEnumType().getFile());

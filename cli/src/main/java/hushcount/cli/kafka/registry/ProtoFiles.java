@@ -43,18 +43,28 @@ final class ProtoFiles {
     private ProtoFiles() {}
 
     /** A type that none of the imports has is read as a message without fields. */
-    static FileDescriptor parse(String name, String text, List<FileDescriptor> imports)
+    static FileDescriptor parse(String name, String schema, List<FileDescriptor> imports)
             throws DescriptorValidationException, InvalidProtocolBufferException {
-        if (BASE64.matcher(text).matches()) {
-            return decode(name, text, imports);
-        }
+        FileDescriptorProto.Builder file = BASE64.matcher(schema).matches() ? decode(schema) : describe(name, schema);
+        file.setName(name);
+        imports.forEach(each -> file.addDependency(each.getName()));
+        return ProtoLinker.link(file, imports);
+    }
+
+    /** Python's and .NET's producers register this form, and Apicurio serves it back as it is. */
+    private static FileDescriptorProto.Builder decode(String base64) throws InvalidProtocolBufferException {
+        return FileDescriptorProto.parseFrom(Base64.getMimeDecoder().decode(base64)).toBuilder()
+                .clearDependency()
+                .clearPublicDependency()
+                .clearWeakDependency();
+    }
+
+    private static FileDescriptorProto.Builder describe(String name, String text) {
         ProtoFileElement parsed = ProtoParser.Companion.parse(Location.get(name), text);
         Syntax syntax = Objects.requireNonNullElse(parsed.getSyntax(), Syntax.PROTO_2);
         FileDescriptorProto.Builder file = FileDescriptorProto.newBuilder()
-                .setName(name)
                 .setPackage(Objects.toString(parsed.getPackageName(), ""))
                 .setSyntax(syntax == Syntax.PROTO_3 ? "proto3" : "proto2");
-        imports.forEach(each -> file.addDependency(each.getName()));
         for (TypeElement type : parsed.getTypes()) {
             if (type instanceof MessageElement message) {
                 describe(message, syntax, file.addMessageTypeBuilder());
@@ -62,20 +72,7 @@ final class ProtoFiles {
                 describe((EnumElement) type, file.addEnumTypeBuilder());
             }
         }
-        return FileDescriptor.buildFrom(file.build(), imports.toArray(FileDescriptor[]::new), true);
-    }
-
-    /** Python's and .NET's producers register this form, and Apicurio serves it back as it is. */
-    private static FileDescriptor decode(String name, String base64, List<FileDescriptor> imports)
-            throws DescriptorValidationException, InvalidProtocolBufferException {
-        FileDescriptorProto.Builder file =
-                FileDescriptorProto.parseFrom(Base64.getMimeDecoder().decode(base64)).toBuilder()
-                        .setName(name)
-                        .clearDependency()
-                        .clearPublicDependency()
-                        .clearWeakDependency();
-        imports.forEach(each -> file.addDependency(each.getName()));
-        return FileDescriptor.buildFrom(file.build(), imports.toArray(FileDescriptor[]::new), true);
+        return file;
     }
 
     private static void describe(EnumElement parsed, EnumDescriptorProto.Builder type) {

@@ -28,6 +28,11 @@ final class ProtoPruner {
         return file.getPackage().equals(WELL_KNOWN);
     }
 
+    static boolean lacksType(FieldDescriptor field) {
+        return field.getType() == FieldDescriptor.Type.MESSAGE
+                && field.getMessageType().isPlaceholder();
+    }
+
     static ByteString prune(Descriptor type, ByteString message, Wanted wanted) throws IOException {
         boolean nameless = NAMELESS.contains(type.getFullName());
         if (!nameless && isWellKnown(type.getFile())) {
@@ -42,6 +47,8 @@ final class ProtoPruner {
             Wanted inside = field == null || nameless ? wanted : wanted.named(field.getName());
             if (field == null || inside.isNothing()) {
                 skip(in, tag);
+            } else if (lacksType(field)) {
+                throw new RegistryRecords.NoSchema("the registry lacks the type of its field " + field.getName());
             } else if (!fits(field, tag)) {
                 throw new IOException(field.getName() + " is of another type");
             } else if (!isDelimited(field)) {

@@ -11,6 +11,7 @@ import com.google.protobuf.DescriptorProtos.FieldDescriptorProto;
 import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
 import com.google.protobuf.ListValue;
 import com.google.protobuf.Struct;
+import com.google.protobuf.TextFormat;
 import com.google.protobuf.UnknownFieldSet;
 import com.google.protobuf.Value;
 import com.sun.net.httpserver.HttpExchange;
@@ -39,6 +40,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class RegistryRecordsTest {
@@ -118,12 +121,75 @@ class RegistryRecordsTest {
                 .setNumber(2)
                 .setType(FieldDescriptorProto.Type.TYPE_MESSAGE)
                 .setTypeName(".google.protobuf.Timestamp");
-        int schema = register(
-                "PROTOBUF", Base64.getEncoder().encodeToString(file.build().toByteArray()));
+        int schema = base64(file.build());
         ByteString play = FIRST_TYPE.concat(field(1, "t")).concat(field(2, number(1, 60)));
 
         assertThat(read(schema, play, "track")).isEqualTo("t");
         assertThat(read(schema, play, "seen")).isEqualTo("1970-01-01T00:01:00Z");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "field { name: 'device' number: 2 label: LABEL_REQUIRED type: TYPE_INT32 }",
+                "field { name: 'day' number: 2 type: TYPE_ENUM type_name: '.google.type.DayOfWeek' }",
+                "field { name: 'day' number: 2 type: TYPE_ENUM type_name: '.absent.Day' default_value: 'MONDAY' }",
+                "field { name: 'days' number: 2 label: LABEL_REPEATED type: TYPE_ENUM type_name: '.absent.Day'"
+                        + " options { packed: true } }",
+                "field { name: 'part' number: 3 type: TYPE_GROUP type_name: 'Part' } nested_type { name: 'Part' }",
+                "field { name: 'gain' number: 3 type: TYPE_DOUBLE default_value: 'nan' }",
+                "extension { name: 'secret' number: 5000 type: TYPE_BOOL extendee: '.google.protobuf.FieldOptions' }"
+            })
+    void whatIsNotWantedOfADescriptorCannotSpoilItsRecords(String unread) throws IOException {
+        int schema = base64(TextFormat.parse("""
+                message_type { name: 'Play' field { name: 'item' number: 1 type: TYPE_MESSAGE type_name: 'Item' } %s
+                  nested_type { name: 'Item' field { name: 'track' number: 1 type: TYPE_STRING } %<s } }
+                """.formatted(unread), FileDescriptorProto.class));
+        ByteString play = field(1, field(1, "t").concat(number(2, 1))).concat(number(2, 1));
+
+        assertThat(read(schema, FIRST_TYPE.concat(play), "item.track")).isEqualTo("t");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "required int32 device = 2;",
+                "optional absent.Day day = 2 [default = MONDAY];",
+                "optional int32 mask = 2 [default = 0xFF]; optional float gain = 3 [default = -inf];",
+                "optional Kind kind = 2; enum Kind { option allow_alias = true; A = 0; B = 0; }",
+                "optional int32 a_b = 2; optional int32 aB = 3; extensions 100 to max; reserved 9;",
+                "map<string, absent.Day> days = 3;"
+            })
+    void norCanWhatIsNotWantedOfASchemasText(String unread) throws IOException {
+        int schema = register("PROTOBUF", """
+                syntax = "proto2"; enum Region { US = 0; NO = 1; }
+                message Play { optional Region region = 1 [default = NO]; %s }""".formatted(unread));
+
+        assertThat(read(schema, FIRST_TYPE.concat(number(2, 1)), "region")).isEqualTo("NO");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "'type': {'type': 'bytes', 'logicalType': 'decimal', 'precision': 1, 'scale': 5}",
+                "'type': {'type': 'string', 'logicalType': 'uuid'}, 'default': null",
+                "'type': {'type': 'enum', 'name': 'a-b', 'symbols': ['free-tier', '4k']}",
+                "'type': ['null', 'double'], 'default': 'NaN'"
+            })
+    void norCanWhatIsNotWantedOfAnAvroSchema(String unread) throws IOException {
+        int schema =
+                avro(("{'name': 'other', " + unread + "}, {'name': 'track', 'type': 'string'}").replace('\'', '"'));
+
+        assertThat(read(schema, hex("00" + "0274"), "track")).isEqualTo("t");
+    }
+
+    @Test
+    void aWantedFieldWhoseTypeTheRegistryLacksDoesNotMakeItsRecordInvalid() {
+        int schema = proto3("message Play { absent.Region region = 1; }");
+
+        assertThatIOException()
+                .isThrownBy(() -> read(schema, FIRST_TYPE.concat(number(1, 1)), "region"))
+                .isInstanceOf(RegistryRecords.NoSchema.class);
     }
 
     @Test
@@ -306,6 +372,10 @@ class RegistryRecordsTest {
 
     private int proto3(String messages) {
         return register("PROTOBUF", "syntax = \"proto3\"; " + messages);
+    }
+
+    private int base64(FileDescriptorProto file) {
+        return register("PROTOBUF", Base64.getEncoder().encodeToString(file.toByteArray()));
     }
 
     private int avro(String fields) {
