@@ -1,10 +1,18 @@
-"""What the client sends again, against a server that gives scripted answers."""
+"""What the client sends, and sends again, against servers that give scripted answers."""
 
 import json
+import ssl
+import subprocess
+import tempfile
 import threading
 import unittest
 from datetime import datetime, timezone
+from decimal import Decimal
+from http.client import HTTPConnection
 from http.server import BaseHTTPRequestHandler, HTTPServer
+from importlib import import_module
+from io import StringIO
+from unittest.mock import patch
 
 import hushcount
 
@@ -15,8 +23,19 @@ def results(*statuses: str) -> object:
     return {"results": [{"status": status} for status in statuses]}
 
 
+def self_signed(file: str) -> ssl.SSLContext:
+    options = "req -x509 -newkey rsa:2048 -nodes -subj /CN=node -addext subjectAltName=IP:127.0.0.1".split()
+    subprocess.run(["openssl", *options, "-keyout", f"{file}.key", "-out", file], check=True, capture_output=True)
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(file, f"{file}.key")
+    return context
+
+
 class Retries(unittest.TestCase):
     def client(self, *answers: tuple[int, object], patience: float = 3600) -> hushcount.Client:
+        return hushcount.Client(f"http://{self.serve(*answers)}", "token", patience=patience)
+
+    def serve(self, *answers: tuple[int, object], names: str = "", tls: ssl.SSLContext | None = None) -> str:
         bodies: list[list[bytes]] = []
         self.bodies = bodies
 
@@ -26,14 +45,18 @@ class Retries(unittest.TestCase):
                 bodies.append(self.rfile.read(int(self.headers["Content-Length"])).splitlines())
                 self.send_response_only(status)
                 self.send_header("Content-Type", "application/json")
+                if names:
+                    self.send_header("Hushcount-Nodes", names)
                 self.end_headers()
                 self.wfile.write(json.dumps(body).encode())
 
         server = HTTPServer(("127.0.0.1", 0), Scripted)
+        if tls:
+            server.socket = tls.wrap_socket(server.socket, server_side=True)
         threading.Thread(target=server.serve_forever).start()
         self.addCleanup(server.server_close)
         self.addCleanup(server.shutdown)
-        return hushcount.Client(f"http://127.0.0.1:{server.server_port}", "token", patience=patience)
+        return f"127.0.0.1:{server.server_port}"
 
     def test_only_events_without_a_verdict_are_sent_again_unchanged(self) -> None:
         client = self.client((429, {}), (503, results("retry", "capped", "retry")), (207, results("duplicate", "late")))
@@ -52,6 +75,58 @@ class Retries(unittest.TestCase):
             with self.assertRaises(hushcount.Unsettled) as caught:
                 client.send(EVENTS)
             self.assertEqual(caught.exception.verdicts, [hushcount.Verdict("counted"), None, None])
+
+    def test_no_value_of_a_frame_spoils_its_line(self) -> None:
+        pandas, numpy = import_module("pandas"), import_module("numpy")
+        frame = pandas.read_csv(StringIO("user,playlist,seen\n42,,\n,mix,2026-03-06"), parse_dates=["seen"])
+        odd = [pandas.NA, pandas.Timedelta(1), numpy.array([numpy.nan]), float("inf"), {(1, 2): b"x"}, 2.0**53, 0.5]
+        whole = [numpy.int64(7), Decimal("7.0")]
+        events = frame.to_dict("records") + [{"user": value} for value in whole + odd]
+
+        self.client((200, results(*["counted"] * len(events)))).send(events)
+
+        sent = [json.loads(line, parse_constant=self.fail) for line in self.bodies[0]]
+        self.assertEqual(self.bodies[0][0], b'{"user":42,"playlist":null,"seen":null}')
+        self.assertEqual([type(event["user"]) for event in sent[2:]], [int] * len(whole) + [dict] * len(odd))
+
+    def test_a_batch_that_a_proxy_finds_too_large_is_divided(self) -> None:
+        client = self.client((413, {}), *[(200, results("counted"))] * 3, patience=0)
+
+        self.assertEqual(client.send(EVENTS), [hushcount.Verdict("counted")] * 3)
+        self.assertEqual(self.bodies[1:], [[line] for line in self.bodies[0]])
+
+    def test_a_slow_link_gets_small_writes_and_then_smaller_batches(self) -> None:
+        client = self.client((408, {}), *[(200, results("counted"))] * 3)
+
+        with patch.object(HTTPConnection, "send", autospec=True, side_effect=HTTPConnection.send) as send:
+            client.send([{**event, "note": "x" * 50_000} for event in EVENTS])
+
+        self.assertEqual([len(body) for body in self.bodies], [3, 1, 1, 1])
+        self.assertLessEqual(max(len(call.args[1]) for call in send.call_args_list), 16 << 10)
+
+    def test_giving_up_names_the_events_that_may_have_counted(self) -> None:
+        client = self.client((413, {}), (200, results("counted")), (503, results("retry")), patience=0)
+
+        with self.assertRaises(hushcount.Unsettled) as caught:
+            client.send(EVENTS)
+
+        self.assertEqual(caught.exception.in_doubt, [1])
+
+    def test_a_node_that_fails_is_left_for_one_that_it_had_named(self) -> None:
+        other = self.serve((200, {"rows": [{}]}))
+        given = self.serve((200, {"rows": []}), (500, {}), names=other)
+        client = hushcount.Client(f"http://{given}", "token")
+
+        self.assertEqual([len(client.counts({"track": "t"})) for _ in range(2)], [0, 1])
+
+    def test_a_bad_certificate_stops_it_only_if_every_node_has_one(self) -> None:
+        with tempfile.TemporaryDirectory() as folder:
+            bad = "https://" + self.serve(tls=self_signed(f"{folder}/other.pem"))
+            sound = "https://" + self.serve((200, {"rows": [{}]}), tls=self_signed(f"{folder}/ca.pem"))
+
+            self.assertEqual(len(hushcount.Client([bad, sound], "token", ca=f"{folder}/ca.pem").counts({})), 1)
+            with self.assertRaises(ssl.SSLCertVerificationError):
+                hushcount.Client(bad, "token", ca=f"{folder}/ca.pem").counts({})
 
     def test_a_read_waits_out_an_outage_but_not_a_refusal(self) -> None:
         rows = [{"track": "007", "count": None}, {"track": "NA", "count": 3}]

@@ -7,7 +7,7 @@ from datetime import date
 from urllib.parse import urlencode
 
 from . import _sending
-from ._nodes import Nodes, Refused, Unavailable, to_text
+from ._nodes import Nodes, Refused, Unavailable
 from ._rows import Rows
 
 Key = Mapping[str, str]
@@ -127,4 +127,4 @@ def _names(names: Sequence[str]) -> list[str]:
 
 
 def _given(options: Mapping[str, Time | None]) -> dict[str, str]:
-    return {name: value if isinstance(value, str) else to_text(value) for name, value in options.items() if value}
+    return {name: value if isinstance(value, str) else value.isoformat() for name, value in options.items() if value}

@@ -5,19 +5,21 @@ import json
 import random
 import re
 import ssl
+import threading
 import time
 from collections.abc import Iterator, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
-from datetime import date
 from typing import Any
-from urllib.parse import urlsplit
-from uuid import UUID
+from urllib.parse import SplitResult, urlsplit
 
 _CONNECT_SECONDS = 3
 _FIRST_PAUSE_SECONDS = 0.1
 _LONGEST_PAUSE_SECONDS = 2.0
 # A proxy answers 502 or 504 while its node is away. 0 stands for no answer.
-_PASSING = {0, 408, 429, 502, 503, 504}
+_PASSING = {0, 408, 429, 500, 502, 503, 504}
+# A timeout bounds each write as a whole, so a slow link needs small ones.
+_PIECE_BYTES = 16 << 10
 
 
 class Refused(Exception):
@@ -37,6 +39,7 @@ class Answer:
     status: int
     body: dict[str, Any]
     retry_after: int = 0
+    timed_out: bool = False
 
     @property
     def may_pass(self) -> bool:
@@ -47,28 +50,27 @@ class Answer:
         return str(self.body.get("detail", "some events have no verdict"))
 
 
-def to_text(value: object) -> str:
-    """For the values that JSON has no type for."""
-    if isinstance(value, date):
-        return value.isoformat()
-    if isinstance(value, UUID):
-        return str(value)
-    raise TypeError(f"cannot send a {type(value).__name__}: {value!r}")
+def _keeps_token_secret(url: SplitResult) -> bool:
+    on_loopback = re.fullmatch(r"localhost|127(\.\d+){3}|::1", url.hostname or "")
+    return bool(url.hostname) and url.scheme in (("https", "http") if on_loopback else ("https",))
 
 
 class Nodes:
+    """The nodes that were given, and those that the cluster named last."""
+
     def __init__(self, urls: Sequence[str], token: str, ca: str | None, patience: float) -> None:
-        self._urls = [urlsplit(url.strip()) for url in urls]
-        if not self._urls:
+        self._given = [urlsplit(url.strip()) for url in urls]
+        if not self._given:
             raise ValueError("give at least one node's URL")
-        for url in self._urls:
-            on_loopback = re.fullmatch(r"localhost|127(\.\d+){3}|::1", url.hostname or "")
-            if not url.hostname or url.scheme not in (("https", "http") if on_loopback else ("https",)):
+        for url in self._given:
+            if not _keeps_token_secret(url):
                 raise ValueError(f"{url.geturl()} must start with https://, or on loopback with http://")
         self._token = token.strip()
         self._tls = ssl.create_default_context(cafile=ca)
         self._patience = patience
-        self._current = 0
+        self._lock = threading.Lock()
+        # The one that failed last comes last. The list is replaced and never changed, so reading it takes no lock.
+        self._in_turn = self._given
 
     def tries(self) -> Iterator[None]:
         """Yields for each try, with growing pauses between them, until the patience has run out."""
@@ -81,22 +83,36 @@ class Nodes:
             yield
 
     def ask(self, path: str, body: bytes | None, content_type: str, timeout: float) -> Answer:
-        """One try. After a failure that may pass, the next goes to another node."""
-        index = self._current
-        try:
-            answer = self._exchange(index, path, body, content_type, timeout)
-        except ssl.SSLCertVerificationError:
-            raise
-        except (OSError, http.client.HTTPException) as error:
-            answer = Answer(0, {"detail": f"no answer from {self._urls[index].netloc}: {error}"})
-        if answer.may_pass:
-            self._current = (index + 1) % len(self._urls)
-        if answer.status == 429:
-            time.sleep(min(answer.retry_after, self._patience))
-        return answer
+        """One try, at the first node that can be trusted. After a failure that may pass, the next goes to another."""
+        untrusted = []
+        for url in self._in_turn:
+            try:
+                answer = self._exchange(url, path, body, content_type, timeout)
+            except ssl.SSLCertVerificationError as error:
+                untrusted.append(error)
+                self._pass_over(url)
+                continue
+            except (OSError, http.client.HTTPException, json.JSONDecodeError) as error:
+                detail = "; ".join([f"no answer from {url.netloc}: {error}", *map(str, untrusted[:1])])
+                answer = Answer(0, {"detail": detail}, timed_out=isinstance(error, TimeoutError))
+            if answer.may_pass:
+                self._pass_over(url)
+            if answer.status == 429:
+                time.sleep(min(answer.retry_after, self._patience))
+            return answer
+        raise untrusted[0]
 
-    def _exchange(self, index: int, path: str, body: bytes | None, content_type: str, timeout: float) -> Answer:
-        url = self._urls[index]
+    def _pass_over(self, url: SplitResult) -> None:
+        with self._lock:
+            self._in_turn = sorted(self._in_turn, key=lambda other: other == url)
+
+    def _learn(self, asked: SplitResult, addresses: str) -> None:
+        named = [urlsplit(f"{asked.scheme}://{address}") for address in addresses.split(",")]
+        known = [asked, *self._given, *filter(_keeps_token_secret, named)]
+        with self._lock:
+            self._in_turn = [url for url in dict.fromkeys(self._in_turn + known) if url in known]
+
+    def _exchange(self, url: SplitResult, path: str, body: bytes | None, content_type: str, timeout: float) -> Answer:
         connection = (
             http.client.HTTPSConnection(url.netloc, timeout=_CONNECT_SECONDS, context=self._tls)
             if url.scheme == "https"
@@ -105,12 +121,29 @@ class Nodes:
         try:
             connection.connect()
             connection.sock.settimeout(timeout)
-            headers = {"Authorization": f"Bearer {self._token}", "Content-Type": content_type}
-            connection.request("GET" if body is None else "POST", url.path.rstrip("/") + path, body, headers)
+            headers = {
+                "Authorization": f"Bearer {self._token}",
+                "Content-Type": content_type,
+                "Hushcount-Dialled": url.netloc,
+            }
+            _write(connection, url.path.rstrip("/") + path, body, headers)
             response = connection.getresponse()
+            # A node that refuses may be cut off, and know only of nodes that are long gone.
+            if response.status // 100 == 2 and "Hushcount-Nodes" in response.headers:
+                self._learn(url, response.headers["Hushcount-Nodes"])
             if "json" not in response.headers.get_content_type():
                 return Answer(response.status, {"detail": "this is not a hushcount answer"})
             wait = response.headers.get("Retry-After", "")
             return Answer(response.status, json.loads(response.read()), int(wait) if wait.isdecimal() else 0)
         finally:
             connection.close()
+
+
+def _write(connection: http.client.HTTPConnection, path: str, body: bytes | None, headers: dict[str, str]) -> None:
+    if body is None:
+        connection.request("GET", path, headers=headers)
+        return
+    pieces = [body[start:start + _PIECE_BYTES] for start in range(0, len(body), _PIECE_BYTES)]
+    # A server that refuses the body may answer and hang up before it has all of it.
+    with suppress(ConnectionError, ssl.SSLEOFError):
+        connection.request("POST", path, pieces, headers | {"Content-Length": str(len(body))})

@@ -1,14 +1,16 @@
 """Sends events until each has a verdict."""
 
-import json
-from collections.abc import Iterable, Iterator, Mapping
+from collections import deque
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 from typing import Literal
 
-from ._nodes import Nodes, Refused, Unavailable, to_text
+from ._events import to_line
+from ._nodes import Answer, Nodes, Refused, Unavailable
 
 _BATCH_EVENTS = 10_000
 _BATCH_BYTES = 4 << 20
+_BATCH_BYTES_ON_SLOWEST_LINK = 64 << 10
 _LONGEST_EVENT_BYTES = 8 << 20
 # A node answers within 8 s of the upload.
 _TIMEOUT_SECONDS = 20
@@ -32,55 +34,81 @@ class Verdict:
 
 
 class Unsettled(Exception):
-    """Sending stopped. `verdicts` has None for the events that are left, and sending any again is safe."""
+    """Sending stopped. `verdicts` has None for the events that are left, and sending any again is safe.
 
-    def __init__(self, cause: Exception, verdicts: list[Verdict | None]) -> None:
+    `in_doubt` has the indexes of those among them that may have counted, even if they are refused when sent again.
+    """
+
+    def __init__(self, cause: Exception, verdicts: list[Verdict | None], in_doubt: Iterable[int] = ()) -> None:
         super().__init__(f"{verdicts.count(None)} of {len(verdicts)} events have no verdict: {cause}")
         self.verdicts = verdicts
+        self.in_doubt = sorted(in_doubt)
 
 
 def send(nodes: Nodes, events: Iterable[Mapping[str, object]]) -> list[Verdict]:
-    # Every try carries these same bytes, which is what makes a retry safe.
-    encode = json.JSONEncoder(default=to_text, separators=(",", ":")).encode
-    lines = [encode(dict(event)).encode() for event in events]
-    too_long = Verdict("invalid", reason="the event is longer than 8 MiB")
-    verdicts = [too_long if len(line) > _LONGEST_EVENT_BYTES else None for line in lines]
+    sending = _Sending(nodes, [to_line(event) for event in events])
     try:
-        for batch in _batches(lines, [index for index, verdict in enumerate(verdicts) if verdict is None]):
-            _settle(nodes, lines, batch, verdicts)
+        while sending.waiting:
+            sending.settle_batch()
     except (Refused, Unavailable, OSError) as error:
-        raise Unsettled(error, verdicts) from error
-    return [verdict for verdict in verdicts if verdict is not None]
+        raise Unsettled(error, sending.verdicts, sending.in_doubt) from error
+    return [verdict for verdict in sending.verdicts if verdict is not None]
 
 
-def _batches(lines: list[bytes], indexes: list[int]) -> Iterator[list[int]]:
-    batch: list[int] = []
-    size = 0
-    for index in indexes:
-        batch.append(index)
-        size += len(lines[index])
-        if len(batch) == _BATCH_EVENTS or size >= _BATCH_BYTES:
-            yield batch
-            batch, size = [], 0
-    if batch:
-        yield batch
+class _Sending:
+    """Every try of an event carries the same bytes, which is what makes a retry safe."""
 
+    def __init__(self, nodes: Nodes, lines: list[bytes]) -> None:
+        too_long = Verdict("invalid", reason="the event is longer than 8 MiB")
+        self.verdicts = [too_long if len(line) > _LONGEST_EVENT_BYTES else None for line in lines]
+        self.waiting = deque(index for index, verdict in enumerate(self.verdicts) if verdict is None)
+        self.in_doubt: set[int] = set()
+        self._nodes = nodes
+        self._lines = lines
+        self._batch_bytes = _BATCH_BYTES
 
-def _settle(nodes: Nodes, lines: list[bytes], waiting: list[int], verdicts: list[Verdict | None]) -> None:
-    in_doubt = False
-    for _ in nodes.tries():
-        body = b"\n".join(lines[index] for index in waiting)
-        answer = nodes.ask("/v1/events", body, "application/x-ndjson", _TIMEOUT_SECONDS)
-        if "results" in answer.body:
-            for index, result in zip(waiting, answer.body["results"], strict=True):
-                status = result["status"]
-                if status != "retry":
-                    doubtful = in_doubt and status in ("capped", "late", "early")
-                    verdicts[index] = Verdict(status, result.get("minute"), result.get("reason"), doubtful)
-            waiting = [index for index in waiting if verdicts[index] is None]
-            if not waiting:
+    def settle_batch(self) -> None:
+        """Gets verdicts for the first events that wait, or finds that batches must be smaller."""
+        batch = self._take_batch()
+        for _ in self._nodes.tries():
+            body = b"\n".join(self._lines[index] for index in batch)
+            answer = self._nodes.ask("/v1/events", body, "application/x-ndjson", _TIMEOUT_SECONDS)
+            if "results" in answer.body:
+                batch = self._record(batch, answer)
+                if not batch:
+                    return
+            elif answer.status == 413 and len(batch) > 1:
+                self._put_back(batch, len(body) // 2)
                 return
-        elif not answer.may_pass:
-            raise Refused(answer.status, answer.detail)
-        in_doubt = in_doubt or answer.status not in (408, 429)
-    raise Unavailable(answer.detail)
+            elif not answer.may_pass:
+                raise Refused(answer.status, answer.detail)
+            if answer.status not in (408, 429):
+                self.in_doubt.update(batch)
+            if (answer.timed_out or answer.status == 408) and len(body) > _BATCH_BYTES_ON_SLOWEST_LINK:
+                self._put_back(batch, max(len(body) // 4, _BATCH_BYTES_ON_SLOWEST_LINK))
+                batch = self._take_batch()
+        raise Unavailable(answer.detail)
+
+    def _take_batch(self) -> list[int]:
+        batch = [self.waiting.popleft()]
+        size = len(self._lines[batch[0]])
+        while self.waiting and len(batch) < _BATCH_EVENTS:
+            size += 1 + len(self._lines[self.waiting[0]])
+            if size > self._batch_bytes:
+                break
+            batch.append(self.waiting.popleft())
+        return batch
+
+    def _put_back(self, batch: list[int], smaller_batch_bytes: int) -> None:
+        self.waiting.extendleft(reversed(batch))
+        self._batch_bytes = smaller_batch_bytes
+
+    def _record(self, batch: list[int], answer: Answer) -> list[int]:
+        """Returns those that still have no verdict."""
+        for index, result in zip(batch, answer.body["results"], strict=True):
+            status = result["status"]
+            if status != "retry":
+                doubtful = index in self.in_doubt and not Verdict(status).acknowledged
+                self.verdicts[index] = Verdict(status, result.get("minute"), result.get("reason"), doubtful)
+                self.in_doubt.discard(index)
+        return [index for index in batch if self.verdicts[index] is None]

@@ -1,0 +1,38 @@
+"""Writes events as JSON, in such a way that a field which the cluster does not read cannot spoil one."""
+
+import json
+from collections.abc import Mapping
+from datetime import date
+from decimal import Decimal
+from numbers import Integral, Real
+from uuid import UUID
+
+# From here on a float stands for several whole numbers.
+_FIRST_INEXACT_FLOAT = 2**53
+_MOST_DIGITS = 1024
+_ENCODER = json.JSONEncoder(separators=(",", ":"), allow_nan=False)
+
+
+def to_line(event: Mapping[str, object]) -> bytes:
+    fields = {name: _to_json(value) for name, value in dict(event).items() if isinstance(name, str)}
+    return _ENCODER.encode(fields).encode()
+
+
+def _to_json(value: object) -> object:
+    """The cluster reads only text and integers. Any other value becomes one that it refuses if it needs that field."""
+    if value is None or isinstance(value, (str, int)):
+        return value
+    if isinstance(value, (Real, date)) and value != value:
+        return None  # NaN and NaT are a frame's gaps.
+    if isinstance(value, date):
+        return value.isoformat()
+    if isinstance(value, UUID):
+        return str(value)
+    if isinstance(value, Integral):
+        return int(value)
+    # One gap makes floats of a frame's whole column of integers.
+    if isinstance(value, float) and value.is_integer() and abs(value) < _FIRST_INEXACT_FLOAT:
+        return int(value)
+    if isinstance(value, Decimal) and value.is_finite() and value.adjusted() < _MOST_DIGITS and value == int(value):
+        return int(value)
+    return {"type": type(value).__name__}
