@@ -6,6 +6,7 @@ import hushcount.formats.Json;
 import hushcount.rpc.TrustedCertificates;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.admin.Status;
+import hushcount.server.http.OtherNodes;
 import hushcount.wire.NodeUrls;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -25,15 +26,18 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.CertificateException;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLParameters;
@@ -62,9 +66,8 @@ public final class Api {
     private static final Duration RETRY_PAUSE = Duration.ofMillis(250);
 
     private final PauseWatch watch;
-    private final List<URI> urls;
+    private final KnownNodes nodes;
     private final String token;
-    private volatile int current;
 
     /** An answer of any status. */
     public record Response(int status, HttpHeaders headers, String body) {
@@ -100,8 +103,12 @@ public final class Api {
     }
 
     public Api(HttpClient http, List<URI> urls, String token) {
+        this(http, new KnownNodes(urls), token);
+    }
+
+    Api(HttpClient http, KnownNodes nodes, String token) {
         watch = new PauseWatch(http);
-        this.urls = List.copyOf(urls);
+        this.nodes = nodes;
         this.token = token;
     }
 
@@ -283,7 +290,6 @@ public final class Api {
                 }
                 whole(response);
                 pause = pauseAfter(response);
-                current = (current + 1) % urls.size();
             } catch (Failure e) {
                 // With no node running at all there is no cause, and no failover to wait for.
                 if (!e.mayPass() || e.getCause() == null || deadline.passed()) {
@@ -305,44 +311,64 @@ public final class Api {
 
     private HttpResponse<InputStream> exchange(String path, HttpRequest.Builder request, boolean mayRepeat) {
         request.setHeader("Authorization", "Bearer " + token);
-        int first = current;
-        int tries = urls.size();
-        for (int i = 0; i < tries; i++) {
-            int index = (first + i) % urls.size();
-            URI url = urls.get(index);
+        List<URI> all = nodes.inTurn();
+        Deque<URI> untried = new ArrayDeque<>(all);
+        SequencedMap<URI, IOException> untrusted = new LinkedHashMap<>();
+        for (boolean isFirst = true; !untried.isEmpty(); isFirst = false) {
+            URI url = untried.removeFirst();
+            request.uri(NodeUrls.at(url, path)).setHeader(OtherNodes.DIALLED, url.getHost() + ":" + url.getPort());
             try {
-                List<URI> untried = IntStream.range(i + 1, mayRepeat ? urls.size() : 0)
-                        .mapToObj(later -> urls.get((first + later) % urls.size()))
-                        .toList();
                 Optional<HttpResponse<InputStream>> response =
-                        watch.send(request.uri(NodeUrls.at(url, path)).build(), untried);
+                        watch.send(request.build(), mayRepeat ? List.copyOf(untried) : List.of());
                 if (response.isPresent()) {
-                    current = index;
+                    nodes.learnFrom(url, response.get());
+                    if (asksToRetry(response.get().statusCode())) {
+                        nodes.passOver(url);
+                    }
                     return response.get();
                 }
             } catch (ConnectException | HttpConnectTimeoutException e) {
                 // Nothing was sent, so any request may go to the next node.
-                if (i == 0 && e instanceof HttpConnectTimeoutException) {
-                    // On a busy machine a process's first handshake can time out by itself, so that node is asked
-                    // again.
-                    tries++;
+                if (isFirst && e instanceof HttpConnectTimeoutException) {
+                    // On a busy machine a process's first handshake can time out by itself.
+                    untried.addLast(url);
                 }
             } catch (IOException e) {
-                if (Stream.<Throwable>iterate(e, Objects::nonNull, Throwable::getCause)
-                        .anyMatch(CertificateException.class::isInstance)) {
-                    throw new Failure("cannot trust " + url + ". Give the cluster's ca.pem with --ca, and the host as"
-                            + " 'init' was given it. The cause: "
-                            + Failure.describe(e).replaceFirst(".*Exception: ", ""));
+                if (!isAboutCertificate(e)) {
+                    nodes.passOver(url);
+                    throw Failure.outage("no answer from " + url, e);
                 }
-                current = (index + 1) % urls.size();
-                throw Failure.outage("no answer from " + url, e);
+                untrusted.put(url, e);
             } catch (InterruptedException e) {
                 Thread.currentThread().interrupt();
                 throw new Failure("interrupted");
             }
+            nodes.passOver(url);
         }
-        String tried = urls.stream().map(URI::toString).collect(Collectors.joining(", "));
-        throw Failure.outage("cannot connect to " + tried + ". Is the cluster running, and is --url right?", null);
+        throw noneReached(all, untrusted);
+    }
+
+    private static boolean isAboutCertificate(IOException problem) {
+        return Stream.<Throwable>iterate(problem, Objects::nonNull, Throwable::getCause)
+                .anyMatch(CertificateException.class::isInstance);
+    }
+
+    /** It may pass, unless every node is there and none can be trusted. */
+    private static Failure noneReached(List<URI> tried, SequencedMap<URI, IOException> untrusted) {
+        String absent = tried.stream()
+                .filter(url -> !untrusted.containsKey(url))
+                .map(URI::toString)
+                .collect(Collectors.joining(", "));
+        if (untrusted.isEmpty()) {
+            return Failure.outage(
+                    "cannot connect to " + absent + ". Is the cluster running, and is --url right?", null);
+        }
+        String distrust = "cannot trust " + untrusted.firstEntry().getKey()
+                + ". Give the cluster's ca.pem with --ca, and the host as 'init' was given it. The cause: "
+                + Failure.describe(untrusted.firstEntry().getValue()).replaceFirst(".*Exception: ", "");
+        return absent.isEmpty()
+                ? new Failure(distrust)
+                : Failure.outage("cannot connect to " + absent + ", and " + distrust, null);
     }
 
     private static Response whole(HttpResponse<InputStream> response) {

@@ -1,7 +1,6 @@
 package hushcount.cli.api;
 
 import hushcount.client.HushcountClient;
-import hushcount.server.identity.NodeAddress;
 import hushcount.server.identity.Role;
 import java.io.IOException;
 import java.net.URI;
@@ -57,18 +56,21 @@ public final class Connection {
     Path dir;
 
     private @Nullable HttpClient http;
+    private @Nullable KnownNodes known;
 
     public Api api(Role role) throws IOException {
         return apiWith(token(role));
     }
 
-    public Api apiWith(String token) throws IOException {
-        List<URI> nodes = urls();
-        if (http == null) {
+    /** All that this gives share what they learn of the cluster's nodes. */
+    public synchronized Api apiWith(String token) throws IOException {
+        if (http == null || known == null) {
+            List<URI> nodes = urls();
+            known = new KnownNodes(nodes);
             boolean plain = nodes.stream().allMatch(url -> url.getScheme().equals("http"));
             http = plain ? Api.plainHttpClient() : Api.httpClient(ca());
         }
-        return new Api(http, nodes, token);
+        return new Api(http, known, token);
     }
 
     /** A JVM that exits first waits 300 ms for any thread in native code, as the HTTP client's is. */
@@ -129,7 +131,7 @@ public final class Connection {
         try {
             URI url = new URI(text.strip());
             if (url.getHost() != null && ("http".equals(url.getScheme()) || "https".equals(url.getScheme()))) {
-                if (url.getScheme().equals("http") && !NodeAddress.isLoopback(url.getHost())) {
+                if (!KnownNodes.keepsTokenSecret(url)) {
                     throw refusal.apply(url + " would carry the token in clear text. Beyond loopback, use https://");
                 }
                 return url;

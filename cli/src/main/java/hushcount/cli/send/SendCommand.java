@@ -171,10 +171,12 @@ public final class SendCommand implements Callable<Integer> {
     }
 
     private int send(Source source, HushcountClient client, Refusals refusals) throws IOException {
-        long invalid = dryRun
-                ? rehearse(source, new DryRun(refusals))
-                : upload(source, new Uploader(client, totals, refusals));
-        return invalid > 0 ? SOME_INVALID : 0;
+        try (NodeWatch _ = new NodeWatch(connection.api(Role.INGEST))) {
+            long invalid = dryRun
+                    ? rehearse(source, new DryRun(refusals))
+                    : upload(source, new Uploader(client, totals, refusals));
+            return invalid > 0 ? SOME_INVALID : 0;
+        }
     }
 
     private long rehearse(Source source, DryRun rehearsal) throws IOException {

@@ -97,7 +97,6 @@ public final class Hosts {
     }
 
     public static URI url(NodeAddress node, boolean plainHttp) {
-        String host = node.host().contains(":") ? "[" + node.host() + "]" : node.host();
-        return URI.create((plainHttp ? "http://" : "https://") + host + ":" + node.port());
+        return URI.create((plainHttp ? "http://" : "https://") + node.authority());
     }
 }

@@ -106,6 +106,7 @@ public final class HttpApi implements AutoCloseable {
                 routes,
                 connections,
                 lanes,
+                views,
                 new Tokens(views, releases, controller, health, providers),
                 new TokenLimits(
                         System::nanoTime,

@@ -6,6 +6,8 @@ import hushcount.formats.input.BadInputException;
 import hushcount.server.admin.Refusal;
 import hushcount.server.catalogue.CheckedFile;
 import hushcount.server.identity.Token;
+import hushcount.server.view.ClusterView;
+import hushcount.server.view.View;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
@@ -48,6 +50,7 @@ final class Router extends Handler.Abstract {
 
     private final List<Route> routes;
     private final WaitingConnections connections;
+    private final ClusterView views;
     private final Tokens tokens;
     private final TokenLimits limits;
     private final boolean testCluster;
@@ -61,12 +64,14 @@ final class Router extends Handler.Abstract {
             List<Route> routes,
             WaitingConnections connections,
             Lanes lanes,
+            ClusterView views,
             Tokens tokens,
             TokenLimits limits,
             boolean testCluster,
             PrometheusRegistry registry) {
         this.routes = routes;
         this.connections = connections;
+        this.views = views;
         this.tokens = tokens;
         this.limits = limits;
         this.testCluster = testCluster;
@@ -158,6 +163,7 @@ final class Router extends Handler.Abstract {
         if (!aboutThisNode && !FOR_CLAIMING.contains(route.path())) {
             tokens.requireClaimed();
         }
+        nameOtherNodes(request, token, reply);
         ReadLog.noteStart(request, route, bearer.name());
         limits.admitRead(token);
         Connection connection = request.getConnectionMetaData().getConnection();
@@ -176,6 +182,15 @@ final class Router extends Handler.Abstract {
             if (isPaced) {
                 readPace.charge(threadNanos);
             }
+        }
+    }
+
+    private void nameOtherNodes(Request request, Token token, Reply reply) {
+        String dialled = request.getHeaders().get(OtherNodes.DIALLED);
+        View view = views.current();
+        if (dialled != null && view != null) {
+            OtherNodes.toName(view.topology().roster().nodes(), dialled, token.role())
+                    .ifPresent(nodes -> reply.header(OtherNodes.NODES, nodes));
         }
     }
 

@@ -25,6 +25,11 @@ public record NodeAddress(String id, String host, int port, String zone) {
                 .reduce(0, Math::max);
     }
 
+    /** {@code HOST:PORT}, as in a URL. */
+    public String authority() {
+        return (host.contains(":") ? "[" + host + "]" : host) + ":" + port;
+    }
+
     public int ingestPort() {
         return port + 1;
     }

@@ -1,0 +1,50 @@
+package hushcount.cli.api;
+
+import hushcount.server.http.OtherNodes;
+import hushcount.server.identity.NodeAddress;
+import java.net.URI;
+import java.net.http.HttpResponse;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.SequencedSet;
+import java.util.stream.Stream;
+
+/** The nodes that a command can ask: those that it was given, and those that the cluster named last. For any thread. */
+final class KnownNodes {
+    private final List<URI> given;
+    private final SequencedSet<URI> inTurn;
+
+    KnownNodes(List<URI> given) {
+        this.given = List.copyOf(given);
+        inTurn = new LinkedHashSet<>(given);
+    }
+
+    /** The one that failed last comes last. */
+    synchronized List<URI> inTurn() {
+        return List.copyOf(inTurn);
+    }
+
+    synchronized void passOver(URI node) {
+        if (inTurn.contains(node)) {
+            inTurn.addLast(node);
+        }
+    }
+
+    /** Only from a success: a node that refuses may be cut off, and know only of nodes that are long gone. */
+    synchronized void learnFrom(URI asked, HttpResponse<?> answer) {
+        Optional<String> addresses = answer.headers().firstValue(OtherNodes.NODES);
+        if (answer.statusCode() / 100 == 2 && addresses.isPresent()) {
+            List<URI> named = Stream.of(addresses.get().split(","))
+                    .map(address -> URI.create(asked.getScheme() + "://" + address))
+                    .filter(KnownNodes::keepsTokenSecret)
+                    .toList();
+            inTurn.removeIf(node -> !node.equals(asked) && !given.contains(node) && !named.contains(node));
+            inTurn.addAll(named);
+        }
+    }
+
+    static boolean keepsTokenSecret(URI node) {
+        return node.getHost() != null && (node.getScheme().equals("https") || NodeAddress.isLoopback(node.getHost()));
+    }
+}

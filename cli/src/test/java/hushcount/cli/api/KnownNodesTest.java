@@ -1,0 +1,96 @@
+package hushcount.cli.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
+import hushcount.fixtures.Loopback;
+import hushcount.server.http.OtherNodes;
+import hushcount.server.tls.Certificates;
+import hushcount.server.tls.TlsFiles;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class KnownNodesTest {
+    private static final String OWN_HOST = "127.0.0.1";
+
+    private final List<HttpsServer> nodes = new ArrayList<>();
+    private Certificates authority;
+
+    @TempDir
+    Path dir;
+
+    @BeforeEach
+    void createAuthority() throws IOException {
+        authority = Certificates.create("cluster");
+        authority.save(dir);
+    }
+
+    @AfterEach
+    void stop() {
+        nodes.forEach(node -> node.stop(0));
+    }
+
+    @Test
+    void aBadCertificateStopsACommandOnlyIfEveryNodeHasOne() throws IOException {
+        HttpsServer misnamed = start("elsewhere.invalid", "");
+
+        assertThat(api(misnamed, start(OWN_HOST, "")).read("/v1/top").status()).isEqualTo(200);
+        assertThatExceptionOfType(Failure.class)
+                .isThrownBy(() -> api(misnamed).read("/v1/top"))
+                .withMessageStartingWith("cannot trust")
+                .matches(failure -> !failure.mayPass());
+    }
+
+    @Test
+    void aCommandOutlivesItsNodeAndThoseThatItNamed() throws IOException {
+        HttpsServer third = start(OWN_HOST, "");
+        HttpsServer second = start(OWN_HOST, addressOf(third));
+        HttpsServer first = start(OWN_HOST, addressOf(second));
+        Api api = api(first);
+
+        for (HttpsServer node : List.of(first, second, third)) {
+            assertThat(api.read("/v1/top").status()).isEqualTo(200);
+            node.stop(0);
+        }
+    }
+
+    private HttpsServer start(String certifiedHost, String named) throws IOException {
+        Path files = Files.createTempDirectory(dir, "node");
+        authority.issue(files, "n" + nodes.size(), List.of(certifiedHost));
+        HttpsServer node = Loopback.bind(address -> HttpsServer.create(address, 0));
+        node.setHttpsConfigurator(new HttpsConfigurator(TlsFiles.load(files)));
+        node.createContext("/", exchange -> {
+            try (exchange) {
+                if (!named.isEmpty()) {
+                    exchange.getResponseHeaders().add(OtherNodes.NODES, named);
+                }
+                exchange.sendResponseHeaders(200, -1);
+            }
+        });
+        node.start();
+        nodes.add(node);
+        return node;
+    }
+
+    private Api api(HttpsServer... given) throws IOException {
+        List<URI> urls = Stream.of(given)
+                .map(node -> URI.create("https://" + addressOf(node)))
+                .toList();
+        return new Api(Api.httpClient(dir.resolve(TlsFiles.AUTHORITY)), urls, "token");
+    }
+
+    private static String addressOf(HttpsServer node) {
+        return OWN_HOST + ":" + node.getAddress().getPort();
+    }
+}
