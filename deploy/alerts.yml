@@ -42,6 +42,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has a replica that is {{ $labels.role }}."
           remedy: Run 'hushcount status', which gives the reason.
+      - alert: FollowerLagging
+        expr: max by (job, follower) (hushcount_ledger_lagging_copies) > 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.follower }} stays behind the leaders of its ledgers."
+          remedy: Check its link, disk and processor, or add a node. Events are slowed to its pace until another has its copies.
       - alert: NodeNotJoined
         expr: hushcount_joined == 0
         for: 2m

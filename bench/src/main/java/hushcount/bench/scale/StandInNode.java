@@ -136,7 +136,8 @@ final class StandInNode implements AutoCloseable {
                 seals,
                 Space.NONE,
                 0,
-                null);
+                null,
+                List.of());
     }
 
     private static CounterCopy counter(View view, int shard, int over) {

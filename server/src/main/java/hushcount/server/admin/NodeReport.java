@@ -1,8 +1,10 @@
 package hushcount.server.admin;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import hushcount.server.view.ClockOffset;
 import hushcount.server.view.NodeMemory;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -62,6 +64,7 @@ public record NodeReport(
      * @param children the shards that were split from this one
      * @param size what every copy of the shard takes. That is no memory, except on a day that an older format began.
      * @param leadBytes the memory that its open slots take on the leader
+     * @param laggards on the leader, the followers that stay behind it
      */
     public record LedgerCopy(
             int shard,
@@ -73,7 +76,12 @@ public record NodeReport(
             Seals seals,
             Space size,
             long leadBytes,
-            @Nullable LedgerTrouble trouble) {
+            @Nullable LedgerTrouble trouble,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> laggards) {
+        public LedgerCopy {
+            laggards = Objects.requireNonNullElse(laggards, List.of());
+        }
+
         public boolean has(LedgerTrouble.Reason reason) {
             return trouble != null && trouble.reason() == reason;
         }

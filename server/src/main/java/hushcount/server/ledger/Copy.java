@@ -12,6 +12,7 @@ import hushcount.server.ledger.leader.Heirs;
 import hushcount.server.ledger.leader.LeaderFitness;
 import hushcount.server.ledger.leader.PlacementReconciler;
 import hushcount.server.ledger.leader.Proposer;
+import hushcount.server.ledger.leader.SlowFollowers;
 import hushcount.server.ledger.state.DayRules;
 import hushcount.server.ledger.state.Entry;
 import hushcount.server.ledger.state.Fence;
@@ -49,6 +50,7 @@ final class Copy implements FeedServer.Source {
     final Replica replica;
     final Proposer proposer;
     final Throttle throttle;
+    final SlowFollowers followers;
     final PlacementReconciler reconciler;
 
     /** As the newest view has it. */
@@ -71,6 +73,7 @@ final class Copy implements FeedServer.Source {
         this.replica = replica;
         this.followedNanos = env.nanoTime();
         this.throttle = new Throttle(env);
+        this.followers = new SlowFollowers(env);
         this.proposer = new Proposer(
                 env,
                 replica,
@@ -220,7 +223,8 @@ final class Copy implements FeedServer.Source {
                 standing == null || view == null ? Seals.NONE : seals(standing, view.progress()),
                 new Space(machine.olderBytes(), machine.diskBytes()),
                 machine.neededBytes() - machine.olderBytes(),
-                trouble(status, memoryHasRoom));
+                trouble(status, memoryHasRoom),
+                view == null || view.topology().roster().level().admitsRelease4() ? List.of() : followers.laggards());
     }
 
     private Seals seals(Standing standing, Progress progress) {

@@ -6,6 +6,8 @@ import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 
 /** The ledgers' figures for operators. */
@@ -63,6 +65,27 @@ final class LedgerMetrics {
                 "shards_led",
                 "Ledger shards that this node leads",
                 copy -> copy.replica.isLeader() ? 1 : 0);
+        sum(
+                registry,
+                copies,
+                "follower_lag_bytes",
+                "Entries that the slowest follower of each shard led here has yet to log or apply",
+                copy -> copy.followers.mostBehindBytes());
+        GaugeWithCallback.builder()
+                .name("hushcount_ledger_lagging_copies")
+                .help("Shards led here on which that follower has stayed behind for 10 s")
+                .labelNames("follower")
+                .callback(gauge -> laggingCopies(copies).forEach((node, count) -> gauge.call(count, node)))
+                .register(registry);
+    }
+
+    private static Map<String, Integer> laggingCopies(Collection<Copy> copies) {
+        Map<String, Integer> byNode = new TreeMap<>();
+        for (Copy copy : copies) {
+            copy.shard.placement().members().forEach(node -> byNode.putIfAbsent(node, 0));
+            copy.followers.laggards().forEach(node -> byNode.merge(node, 1, Integer::sum));
+        }
+        return byNode;
     }
 
     void count(Ingest.Outcome outcome) {

@@ -272,7 +272,7 @@ public final class LedgerService implements AutoCloseable {
         return view != null && view.topology().roster().maintenance().containsKey(node);
     }
 
-    /** The throttle is asked last, since it charges for what it admits. */
+    /** The throttles are asked last, since they charge for what they admit. */
     private boolean hasRoom(Copy copy, EventBatch batch) {
         LedgerShard shard = copy.shard;
         CopyBacklog own = copy.backlog();
@@ -284,7 +284,8 @@ public final class LedgerService implements AutoCloseable {
                         batch.size(),
                         Math.max(
                                 own.pressure(),
-                                room.pressureOnMajority(shard.id(), shard.placement(), backlogs.wholeNodePressure())));
+                                room.pressureOnMajority(shard.id(), shard.placement(), backlogs.wholeNodePressure())))
+                && copy.followers.admit(batch.size());
     }
 
     /** A preferred leader counts from its start, so that no other follower takes its memory first. */
@@ -408,6 +409,7 @@ public final class LedgerService implements AutoCloseable {
     private void measure() {
         processor.sample();
         backlogs.measure();
+        copies.values().forEach(copy -> copy.followers.observe(copy.replica.followerLags()));
         if (backlogs.checkpointsPressure() > 1) {
             fitness.strained();
         }

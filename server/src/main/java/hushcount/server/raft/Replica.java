@@ -1,6 +1,7 @@
 package hushcount.server.raft;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -78,6 +79,11 @@ public interface Replica {
 
     /** About how much a follower has taken from leaders and not yet applied. */
     long unappliedBytes();
+
+    /** On the leader, how far each other voter is behind. Elsewhere it is empty. */
+    default Map<String, FollowerLag> followerLags() {
+        return Map.of();
+    }
 
     ReplicaStatus status();
 

@@ -73,6 +73,9 @@ public final class PaperCluster {
     /** Nodes that are up, but that the ledgers' leaders cannot reach. */
     public final Set<String> leftOut = new HashSet<>();
 
+    /** Nodes that stay behind the ledgers' leaders. */
+    public final Set<String> slow = new HashSet<>();
+
     /** Survivors that have found that they lack a release. */
     public final Set<String> disproven = new HashSet<>();
 
@@ -312,7 +315,13 @@ public final class PaperCluster {
                 new Seals(state.progress().nextMinute(), seals.apply(shard)),
                 new Space(0, SHARD_BYTES),
                 leadBytes.applyAsLong(shard),
-                trouble(node));
+                trouble(node),
+                leads
+                        ? members.stream()
+                                .filter(slow::contains)
+                                .filter(member -> !member.equals(node))
+                                .toList()
+                        : List.of());
     }
 
     private @Nullable LedgerTrouble trouble(String node) {

@@ -100,7 +100,8 @@ public record Maintenance(ControllerState state, NodeReports nodeReports) {
             return Optional.of("is moving or splitting");
         }
         Optional<String> lagging = others(shard.placement())
-                .filter(node -> !reports(node, shard, LedgerCopy::ready) || nodeReports.isLeftOut(node, shard))
+                .filter(node -> !reports(node, shard, LedgerCopy::ready)
+                        || nodeReports.behindIn(shard).contains(node))
                 .findFirst();
         if (lagging.isPresent()) {
             return Optional.of("is catching up on " + lagging.get());

@@ -95,9 +95,28 @@ public record CounterPlanner(ControllerState state, NodeReports nodeReports, Nod
             if (losesNothingByMoving(shard, placement.members())) {
                 Placement relieved = mover.relieve(placement, cargo(placement), pool.forecast()::staysShortOfMemory);
                 placements.set(shard, mover.balance(relieved, cargo(placement)).orElse(relieved));
+            } else {
+                placements.set(shard, replaceLaggard(shard, placement, mover));
             }
         }
         return List.copyOf(placements);
+    }
+
+    /** A release needs two copies, so one that is behind on a slow node would hold it up as soon as another is lost. */
+    private Placement replaceLaggard(int counterShard, Placement placement, Mover mover) {
+        return mover.relieve(
+                placement,
+                cargo(placement),
+                node -> nodeReports.isLaggard(node)
+                        && nodeReports
+                                .counter(node, counterShard)
+                                .filter(copy -> !copy.current())
+                                .isPresent()
+                        && complete(
+                                counterShard,
+                                placement.members().stream()
+                                        .filter(other -> !other.equals(node))
+                                        .toList()));
     }
 
     /** Counter shards are alike, so a copy takes an even part of what its node's counters take. */

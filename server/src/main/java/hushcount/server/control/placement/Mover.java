@@ -108,7 +108,7 @@ final class Mover {
     }
 
     private boolean isWelcome(String node, Cargo cargo) {
-        return fits(node, cargo) && !nodeReports.isSlowNewcomer(node);
+        return fits(node, cargo) && !nodeReports.isPassedOver(node);
     }
 
     /** Whether a move is waiting for a node that will not finish it. */
@@ -119,7 +119,7 @@ final class Mover {
     List<String> stuckArrivals(Placement placement, Cargo cargo) {
         return placement.arriving().stream()
                 .filter(node -> unwanted.test(node)
-                        || (nodeReports.isSlowNewcomer(node) && hasOtherHome(placement, cargo))
+                        || (nodeReports.isPassedOver(node) && hasOtherHome(placement, cargo))
                         || nodeReports
                                 .report(node)
                                 .filter(report -> report.diskNearlyFull()
@@ -169,7 +169,7 @@ final class Mover {
                 ? loads.best(
                                 staying,
                                 node -> !node.equals(from)
-                                        && !nodeReports.isSlowNewcomer(node)
+                                        && !nodeReports.isPassedOver(node)
                                         && forecast.fitsEasily(node, cargo.needed())
                                         && arrivals.getOrDefault(node, 0) < throttle.reliefs())
                         .map(node -> start(placement, new Move(staying, node), cargo))
@@ -234,7 +234,7 @@ final class Mover {
                 && cells.cellOf(to) == cells.cellOf(from)
                 && loads.sharingZone(to, staying) <= loads.sharingZone(from, staying)
                 && isSteady(placement)
-                && !nodeReports.isSlowNewcomer(to)
+                && !nodeReports.isPassedOver(to)
                 && forecast.fitsEasily(to, cargo.needed());
     }
 

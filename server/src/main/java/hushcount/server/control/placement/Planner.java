@@ -172,6 +172,7 @@ public final class Planner {
             }
         }
         shards.replaceAll(shard -> mayMove(shard) ? shard.with(mover.repair(shard.placement(), cargo(shard))) : shard);
+        shards.replaceAll(shard -> mayRelieve(shard) ? replaceLaggard(shard, mover) : shard);
         shards.replaceAll(shard -> mayRelieve(shard)
                 ? shard.with(
                         mover.relieve(shard.placement(), cargo(shard), pool.forecast()::staysShortOfDiskForLedgers))
@@ -186,6 +187,15 @@ public final class Planner {
                 pool.usable().size() == state.topology().roster().nodes().size();
         new SuccessorPlanner(shards, pool.cells(), mover, this::cargo).spread(this::mayChangeSuccessor, isCalm);
         return List.copyOf(shards);
+    }
+
+    /** If several copies are behind, the fault is their leader's or the load's, and a move would only add to it. */
+    private LedgerShard replaceLaggard(LedgerShard shard, Mover mover) {
+        return shard.with(mover.relieve(
+                shard.placement(),
+                cargo(shard),
+                node -> nodeReports.staysBehind(node, shard)
+                        && nodeReports.behindIn(shard).size() == 1));
     }
 
     /** A node goes on reporting a copy for a moment after its move has ended. */

@@ -32,6 +32,7 @@ public final class NodeReports {
     private final Silence silence = new Silence();
     private final Stragglers stragglers = new Stragglers();
 
+    private final Laggards laggards = new Laggards();
     private final SlowNewcomers slowNewcomers = new SlowNewcomers();
     private final CounterDuties counterDuties = new CounterDuties();
     private List<String> doubted = List.of();
@@ -134,6 +135,39 @@ public final class NodeReports {
         silence.watchForOutages(view.topology().roster());
         slowNewcomers.watch(view.topology(), this::isLed, this::lacksDiskForCounts, nowMillis);
         counterDuties.watch(view);
+        laggards.watch(
+                view.topology().ledgers().stream()
+                        .flatMap(shard -> behindIn(shard).stream().map(node -> asLaggard(node, shard)))
+                        .collect(Collectors.toSet()),
+                nowMillis);
+    }
+
+    /** The members that are up, and that a failover could not count on: their leader finds them slow, or has left them out. */
+    public List<String> behindIn(LedgerShard shard) {
+        return shard.placement().members().stream()
+                .filter(node -> up(node) && !isUnderMaintenance(node))
+                .filter(node -> isSlowFollower(node, shard) || isLeftOut(node, shard))
+                .toList();
+    }
+
+    public boolean isSlowFollower(String node, LedgerShard shard) {
+        return copiesOf(shard).stream()
+                .anyMatch(copy -> copy.leader() && copy.laggards().contains(node));
+    }
+
+    /** Whether a copy has been {@linkplain #behindIn behind} for so long that it should be replaced. */
+    public boolean staysBehind(String node, LedgerShard shard) {
+        return laggards.includes(asLaggard(node, shard));
+    }
+
+    /** Whether that was lately so of any copy on a node. */
+    public boolean isLaggard(String node) {
+        return laggards.hasLatelyIncluded(node);
+    }
+
+    /** Whether moves should go to other nodes, if there are any. */
+    public boolean isPassedOver(String node) {
+        return isSlowNewcomer(node) || isLaggard(node);
     }
 
     /** Whether a node has lately failed to finish a move. */
@@ -269,6 +303,13 @@ public final class NodeReports {
                 .distinct()
                 .toList();
         return lacks.size() == 1 && !lacks.getFirst().equals(DayRuns.NONE);
+    }
+
+    private Laggards.Copy asLaggard(String node, LedgerShard shard) {
+        return new Laggards.Copy(
+                shard.id(),
+                node,
+                ledger(node, shard.id()).filter(LedgerCopy::ready).isPresent());
     }
 
     private Optional<Heard> recent(String node) {

@@ -449,6 +449,17 @@ public record Diagnosis(ControllerState state, NodeReports nodeReports) {
         heard.get().clock().warning().ifPresent(warning -> problems.add(node + ": " + warning));
         heard.get().memory().warning().ifPresent(warning -> problems.add(node + ": " + warning));
         heard.get().backlogs().forEach(backlog -> problems.add(node + ": " + backlog));
+        List<Integer> slowIn = heard.get().ledgers().stream()
+                .flatMap(copy -> state.topology().ledger(copy.shard()).stream())
+                .filter(shard -> nodeReports.isSlowFollower(node, shard))
+                .map(LedgerShard::id)
+                .sorted()
+                .toList();
+        if (!slowIn.isEmpty()) {
+            problems.add(
+                    node + ", ledger " + slowIn.getFirst() + andMore(slowIn.size())
+                            + ": it stays behind the leader, so events may be slowed until another node has the copy; check its link, disk and processor, or add a node");
+        }
         if (leads.isShortOn(node)) {
             problems.add(
                     node

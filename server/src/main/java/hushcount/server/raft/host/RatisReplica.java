@@ -2,6 +2,7 @@ package hushcount.server.raft.host;
 
 import hushcount.env.Environment;
 import hushcount.server.raft.Continuity;
+import hushcount.server.raft.FollowerLag;
 import hushcount.server.raft.NotLeaderException;
 import hushcount.server.raft.Replica;
 import hushcount.server.raft.ReplicaStatus;
@@ -25,6 +26,7 @@ import hushcount.wire.ByteWriter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -176,6 +178,15 @@ final class RatisReplica implements Replica {
     @Override
     public long unappliedBytes() {
         return supervisor.run().map(run -> run.inbox().unappliedWeight()).orElse(0L);
+    }
+
+    @Override
+    public Map<String, FollowerLag> followerLags() {
+        return supervisor
+                .run()
+                .filter(RatisRun::isLeader)
+                .map(RatisRun::followerLags)
+                .orElse(Map.of());
     }
 
     @Override

@@ -79,6 +79,15 @@ final class EntryIndex {
         return oldest == null || newest == null ? 0 : Math.max(0, newest.weightThrough - oldest.weightBefore);
     }
 
+    /** About the bytes of all entries up to that one, or up to the nearest that exists, from some fixed start. */
+    synchronized long weightThrough(long index) {
+        if (slots.isEmpty()) {
+            return 0;
+        }
+        Slot slot = get(Math.min(index, next() - 1));
+        return slot == null ? slots.getFirst().weightBefore : slot.weightThrough;
+    }
+
     /** @param bytes of the whole entry, which may be given as an outline */
     synchronized Slot add(LogEntryProto entry, int bytes) {
         if (slots.isEmpty()) {

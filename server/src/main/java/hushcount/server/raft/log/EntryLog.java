@@ -264,6 +264,10 @@ public final class EntryLog extends RaftLogBase {
         return index.weightBetween(after, through);
     }
 
+    public long weightThrough(long last) {
+        return index.weightThrough(last);
+    }
+
     public boolean diskHangs(Duration longest) {
         return disk.hangs(longest);
     }

@@ -37,11 +37,13 @@ import org.slf4j.LoggerFactory;
  */
 final class Appender extends LogAppenderBase {
     private static final Logger LOGGER = LoggerFactory.getLogger(Appender.class);
-    private static final int BATCH_BYTES = 1 << 20;
+    private static final int MOST_BATCH_BYTES = 1 << 20;
+    private static final int LEAST_BATCH_BYTES = 64 << 10;
 
     private final ReplicaParts parts;
     private final Health health;
     private final MemberChange change;
+    private final Followers followers;
     private final Stalls stalls;
     private final String node;
     private final long term;
@@ -70,6 +72,7 @@ final class Appender extends LogAppenderBase {
     /** After a failure, batches wait for an answered heartbeat, so that a dead follower costs next to nothing. */
     private boolean awaitingHeartbeat;
 
+    private volatile int batchBytes = MOST_BATCH_BYTES;
     private long lastSynced;
     private long diskKeptUpNanos = System.nanoTime();
 
@@ -88,11 +91,13 @@ final class Appender extends LogAppenderBase {
             ReplicaParts parts,
             Health health,
             MemberChange change,
+            Followers followers,
             Stalls stalls) {
         super(server, state, follower);
         this.parts = parts;
         this.health = health;
         this.change = change;
+        this.followers = followers;
         this.stalls = stalls;
         this.node = follower.getId().toString();
         this.route = parts.link().route(parts.link().self(), node);
@@ -290,10 +295,9 @@ final class Appender extends LogAppenderBase {
     }
 
     /** A batch's worth of entries from an index on, up to the first that the source lacks. */
-    private static <E extends Exception> List<LogEntryProto> gather(long next, long end, EntrySource<E> source)
-            throws E {
+    private <E extends Exception> List<LogEntryProto> gather(long next, long end, EntrySource<E> source) throws E {
         List<LogEntryProto> entries = new ArrayList<>();
-        for (long bytes = 0; next + entries.size() < end && bytes < BATCH_BYTES; ) {
+        for (long bytes = 0; next + entries.size() < end && bytes < batchBytes; ) {
             LogEntryProto entry = source.entryAt(next + entries.size());
             if (entry == null) {
                 break;
@@ -356,12 +360,14 @@ final class Appender extends LogAppenderBase {
 
     private void batchAnswered(Call call) {
         batchUnderWay = false;
+        fitBatchesTo(call);
         AppendEntriesReplyProto reply = fromFollower(call);
         if (reply == null) {
             awaitingHeartbeat = true;
         } else if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS) {
             getFollower().updateMatchIndex(call.lastIndex());
             getFollower().updateNextIndex(call.lastIndex() + 1);
+            noteProgress(reply);
             getLeaderState().onFollowerSuccessAppendEntries(getFollower());
             // A busy group's next entry is often a moment late, and a heartbeat before it would double the messages.
             nextHeartbeatNanos = Math.max(nextHeartbeatNanos, call.sentNanos() + heartbeatNanos * 5 / 4);
@@ -371,6 +377,20 @@ final class Appender extends LogAppenderBase {
             awaitingHeartbeat = reply.getNextIndex() >= getFollower().getNextIndex();
             resumeAt(reply.getNextIndex());
         }
+    }
+
+    /** On a slow link, full batches would outlast their time-out, and be sent again and again. */
+    private void fitBatchesTo(Call last) {
+        long tookNanos = System.nanoTime() - last.sentNanos();
+        if (tookNanos < answerNanos) {
+            batchBytes = Math.min(2 * batchBytes, MOST_BATCH_BYTES);
+        } else if (tookNanos > 2 * answerNanos) {
+            batchBytes = Math.clamp(batchBytes * answerNanos / tookNanos, LEAST_BATCH_BYTES, MOST_BATCH_BYTES);
+        }
+    }
+
+    private void noteProgress(AppendEntriesReplyProto reply) {
+        followers.hear(node, term, getFollower().getMatchIndex(), reply.getFollowerCommit());
     }
 
     private void heartbeatAnswered(Call call) {
@@ -385,6 +405,7 @@ final class Appender extends LogAppenderBase {
             return;
         }
         awaitingHeartbeat = false;
+        noteProgress(reply);
         boolean current = !batchUnderWay && call.lastIndex() == getFollower().getMatchIndex();
         if (current && reply.getResult() == AppendEntriesReplyProto.AppendResult.INCONSISTENCY) {
             resumeAt(reply.getNextIndex());

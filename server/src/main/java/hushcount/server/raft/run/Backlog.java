@@ -16,7 +16,7 @@ public final class Backlog {
     /** Of one whose load is put off, or that is silent. */
     private static final long ENDLESS = Long.MAX_VALUE;
 
-    private static final long MOST_PUT_OFF_BYTES = 8 << 20;
+    static final long MOST_PUT_OFF_BYTES = 8 << 20;
 
     private final ReplicaParts parts;
     private final Health health;

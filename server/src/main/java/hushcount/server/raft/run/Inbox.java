@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -34,6 +35,7 @@ public final class Inbox {
     private final Health health;
     private final ElectionTimeouts timeouts;
     private final Supplier<TermIndex> last;
+    private final LongSupplier appliedIndex;
     private final PreVotes preVotes;
     /** Ratis cannot take two batches at once. */
     private final Semaphore batchTurn = new Semaphore(1);
@@ -50,7 +52,9 @@ public final class Inbox {
             ReplicaParts parts,
             Health health,
             ElectionTimeouts timeouts,
-            Supplier<TermIndex> last) {
+            Supplier<TermIndex> last,
+            LongSupplier appliedIndex) {
+        this.appliedIndex = appliedIndex;
         this.timeouts = timeouts;
         this.last = last;
         this.division = division;
@@ -75,7 +79,7 @@ public final class Inbox {
             return ((EntryLog) division.getRaftLog())
                     .appendAndWrite(() -> passToRatis(keepingVoters(request)))
                     .whenComplete((_, _) -> batchTurn.release())
-                    .thenApply(reply -> confirmed(request, reply));
+                    .thenApply(reply -> withProgress(confirmed(request, reply)));
         } catch (IOException | RuntimeException e) {
             batchTurn.release();
             throw e;
@@ -113,7 +117,12 @@ public final class Inbox {
             return depose(later.getAsLong());
         }
         noteAllowance(request);
-        return passToRatis(request);
+        return passToRatis(request).thenApply(this::withProgress);
+    }
+
+    /** Raft has no use for a follower's commit index, so that field tells {@link Followers} how much of it is applied. */
+    private AppendEntriesReplyProto withProgress(AppendEntriesReplyProto reply) {
+        return reply.toBuilder().setFollowerCommit(appliedIndex.getAsLong()).build();
     }
 
     /** To the division itself, since the server in front of it would only look the group up again. */

@@ -44,6 +44,7 @@ final class PeerTransport implements ServerFactory, RaftServerRpc {
     private final ReplicaParts parts;
     private final Health health;
     private final MemberChange change;
+    private final Followers followers;
     private final Supplier<ElectionTimeouts> timeouts;
     private @Nullable Canvass canvass;
 
@@ -60,9 +61,15 @@ final class PeerTransport implements ServerFactory, RaftServerRpc {
         }
     }
 
-    PeerTransport(ReplicaParts parts, Health health, MemberChange change, Supplier<ElectionTimeouts> timeouts) {
+    PeerTransport(
+            ReplicaParts parts,
+            Health health,
+            MemberChange change,
+            Followers followers,
+            Supplier<ElectionTimeouts> timeouts) {
         this.timeouts = timeouts;
         this.change = change;
+        this.followers = followers;
         this.parts = parts;
         this.health = health;
     }
@@ -107,7 +114,14 @@ final class PeerTransport implements ServerFactory, RaftServerRpc {
         // No other call hands over a new leader's state before it writes its first entry.
         RatisInjector.keepOldVoters(server, state);
         return new Appender(
-                server, state, follower, parts, health, change, timeouts.get().stalls());
+                server,
+                state,
+                follower,
+                parts,
+                health,
+                change,
+                followers,
+                timeouts.get().stalls());
     }
 
     @Override

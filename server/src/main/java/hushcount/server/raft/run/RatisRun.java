@@ -2,6 +2,7 @@ package hushcount.server.raft.run;
 
 import hushcount.env.Environment;
 import hushcount.env.Signal;
+import hushcount.server.raft.FollowerLag;
 import hushcount.server.raft.Health;
 import hushcount.server.raft.ReplicatedMachine;
 import hushcount.server.raft.link.GroupLink;
@@ -17,6 +18,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -46,6 +48,7 @@ public final class RatisRun implements MachineDriver.Run {
     private final ReplicaParts parts;
     private final GroupLink link;
     private final Health health = new Health();
+    private final Followers followers = new Followers();
     private final MemberChange change;
     private final Proposals proposals;
     private final MachineDriver driver;
@@ -81,7 +84,7 @@ public final class RatisRun implements MachineDriver.Run {
                 .setStateMachine(driver)
                 .setOption(RaftStorage.StartupOption.RECOVER)
                 .setProperties(RatisSettings.of(parts.files().directory(), link.tuning(), standsEarly))
-                .setParameters(new PeerTransport(parts, health, change, this::timeouts).asParameters())
+                .setParameters(new PeerTransport(parts, health, change, followers, this::timeouts).asParameters())
                 .build();
         try {
             this.division = server.getDivision(link.ratisId());
@@ -96,7 +99,7 @@ public final class RatisRun implements MachineDriver.Run {
             throw e;
         }
         this.inbox =
-                new Inbox(division, parts, health, timeouts, () -> standing().last());
+                new Inbox(division, parts, health, timeouts, () -> standing().last(), driver::loadedIndex);
         this.loader = new Loader(parts, driver, log, health, loaderMayGoOn, backlog::urgency);
         this.barriers = new ReadBarriers(this, link, parts.pool());
         backlog.watch();
@@ -175,6 +178,10 @@ public final class RatisRun implements MachineDriver.Run {
                 && !isLeader()
                 && log.weightBetween(driver.loadedIndex(), commitIndex())
                         > parts.snapshotter().weightLimit();
+    }
+
+    public Map<String, FollowerLag> followerLags() {
+        return followers.lags(members().all(), term(), log);
     }
 
     private boolean isElected() {

@@ -1,7 +1,9 @@
 package hushcount.server.raft.run;
 
+import java.util.function.Predicate;
 import static hushcount.server.raft.host.TestGroup.LARGE;
 
+import hushcount.server.raft.FollowerLag;
 import hushcount.server.raft.ReplicaStatus.Role;
 import hushcount.server.raft.host.Rig;
 import hushcount.server.raft.host.TestGroup;
@@ -19,26 +21,42 @@ class SlowFollowerTest {
     void aFollowerThatLagsFarBehindGoesBackToLoadingAndCatchesUp() {
         try (var group = new TestGroup(Rig.ratis(root), "a", "b", "c").startAll()) {
             group.assertNothingLost();
-            while (!makeAFollowerLag(group)) {
+            while (!makeAFollowerLag(group, slow -> group.status(slow).role() == Role.LOADING)) {
                 group.assertNothingLost();
             }
-
             group.assertNothingLost();
         }
     }
 
+    @Test
+    void theLeaderSeesWhatAFollowerLacksUntilItHasCaughtUp() {
+        try (var group = new TestGroup(Rig.ratis(root), "a", "b", "c").startAll()) {
+            Predicate<String> showsLag = slow -> group.currentLeader()
+                    .map(leader -> group.node(leader).replica().followerLags().get(slow))
+                    .filter(lag -> lag.behindBytes() > 2 * LARGE)
+                    .isPresent();
+            do {
+                group.assertNothingLost();
+            } while (!makeAFollowerLag(group, showsLag));
+            group.await("the lag to end", () -> {
+                var lags = group.node(group.leader()).replica().followerLags().values();
+                return lags.size() == 2 && lags.stream().allMatch(lag -> lag.behindBytes() == 0);
+            });
+        }
+    }
+
     /** Returns false if a chance election made that follower the leader first. */
-    private static boolean makeAFollowerLag(TestGroup group) {
+    private static boolean makeAFollowerLag(TestGroup group, Predicate<String> lagsEnough) {
         String slow = group.others(group.leader()).getFirst();
         var mayApply = new CompletableFuture<Void>();
         group.node(slow).machine().mayApply = mayApply;
         try {
-            group.await("the follower to load", () -> {
+            group.await("the follower to lag", () -> {
                 group.tryWrite(LARGE);
-                return group.status(slow).role() == Role.LOADING
+                return lagsEnough.test(slow)
                         || group.node(slow).replica().leaderHint().equals(Optional.of(slow));
             });
-            return group.status(slow).role() == Role.LOADING;
+            return lagsEnough.test(slow);
         } finally {
             mayApply.complete(null);
         }

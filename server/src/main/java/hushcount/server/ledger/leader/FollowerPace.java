@@ -1,0 +1,151 @@
+package hushcount.server.ledger.leader;
+
+import hushcount.server.raft.FollowerLag;
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/**
+ * Keeps one follower within a few seconds' work of its leader, since a failover may have to wait for all that it lacks.
+ *
+ * <p>A follower starts to <em>set the pace</em> when it works steadily, needs over {@link #CATCH_UP_SECONDS} for what it lacks, and
+ * still loses ground. So one that is dead, paused or catching up after a restart slows nobody. It stops setting the pace when it
+ * stalls, or has kept up for {@link #RELEASE_SECONDS}.
+ *
+ * <p>For example, a follower that takes 1 MB a second may lack 3 MB. If it lacks 2 MB, half of the remaining 1 MB is admitted until the
+ * next look. Times are seconds on any steady clock.
+ */
+final class FollowerPace {
+    static final double CATCH_UP_SECONDS = 3;
+
+    private static final double MEASURING_SECONDS = 2;
+    private static final double RELEASE_SECONDS = 10;
+
+    /** After a longer gap in its progress, a follower's speed is measured anew. */
+    private static final double GAP_SECONDS = 2.5;
+
+    private static final double STALL_SECONDS = 6;
+
+    /** A slower follower counts as stalled, since its pace would all but stop the shard. */
+    private static final double LEAST_BYTES_PER_SECOND = 16 << 10;
+
+    private static final long CAUGHT_UP_BYTES = 64 << 10;
+
+    /** The part of its speed that is admitted however far it is behind. */
+    private static final double TRICKLE = 0.25;
+
+    private record Sample(double seconds, FollowerLag lag) {}
+
+    /** Taken when it had made progress and was still behind. At other times its progress shows the load, and not its speed. */
+    private final Deque<Sample> atWork = new ArrayDeque<>();
+
+    private Sample last;
+    private double progressedAt;
+    private double struggledAt;
+
+    /** 0 while unknown. */
+    private double bytesPerSecond;
+
+    private boolean setsPace;
+
+    /** One batch may overdraw it, since a batch can be larger than all that is admitted in a second. */
+    private double creditBytes;
+
+    /** For batches that fit into it whole, so that the debt of large ones starves no small producer. */
+    private double smallChangeBytes;
+
+    FollowerPace(double seconds, FollowerLag lag) {
+        last = new Sample(seconds, lag);
+        progressedAt = seconds;
+    }
+
+    /** To be called about twice a second. */
+    void observe(double seconds, FollowerLag lag) {
+        Sample before = last;
+        last = new Sample(seconds, lag);
+        if (lag.behindBytes() <= CAUGHT_UP_BYTES) {
+            noteCaughtUp();
+        } else {
+            noteProgress(lag.doneBytes() - before.lag().doneBytes());
+        }
+        if (needsOver(CATCH_UP_SECONDS / 6)) {
+            struggledAt = seconds;
+        }
+        setsPace &= seconds - struggledAt < RELEASE_SECONDS;
+        renewCredit(seconds - before.seconds());
+    }
+
+    boolean admits(int batchBytes) {
+        return !setsPace || creditBytes > 0 || batchBytes <= smallChangeBytes;
+    }
+
+    void charge(int batchBytes) {
+        creditBytes -= batchBytes;
+        smallChangeBytes -= batchBytes <= smallChangeBytes ? batchBytes : 0;
+    }
+
+    /** Whether it slows the shard, or would make a failover wait. */
+    boolean lags() {
+        return setsPace || needsOver(CATCH_UP_SECONDS);
+    }
+
+    long behindBytes() {
+        return last.lag().behindBytes();
+    }
+
+    private boolean needsOver(double seconds) {
+        return behindBytes() > Math.max(CAUGHT_UP_BYTES, seconds * bytesPerSecond);
+    }
+
+    private void noteCaughtUp() {
+        atWork.clear();
+        progressedAt = last.seconds();
+        if (!setsPace) {
+            bytesPerSecond = 0;
+        } else if (creditBytes <= 0) {
+            // It has done all that it was given, so it may have become faster.
+            bytesPerSecond *= 2;
+        }
+    }
+
+    private void noteProgress(long bytes) {
+        double idleSeconds = last.seconds() - progressedAt;
+        if (bytes < 0 || idleSeconds > (setsPace ? STALL_SECONDS : GAP_SECONDS)) {
+            atWork.clear();
+            bytesPerSecond = 0;
+            setsPace = false;
+        }
+        if (bytes > 0) {
+            progressedAt = last.seconds();
+            atWork.add(last);
+            measureSpeed();
+        }
+    }
+
+    private void measureSpeed() {
+        Sample first = atWork.removeFirst();
+        while (!atWork.isEmpty() && last.seconds() - atWork.getFirst().seconds() >= MEASURING_SECONDS) {
+            first = atWork.removeFirst();
+        }
+        atWork.addFirst(first);
+        double seconds = last.seconds() - first.seconds();
+        if (seconds >= MEASURING_SECONDS) {
+            bytesPerSecond = (last.lag().doneBytes() - first.lag().doneBytes()) / seconds;
+            boolean losesGround = behindBytes() >= first.lag().behindBytes() && needsOver(CATCH_UP_SECONDS);
+            setsPace = (setsPace || losesGround) && bytesPerSecond >= LEAST_BYTES_PER_SECOND;
+        }
+    }
+
+    /** Only half of the room is given out, since a batch can take more bytes in the log than it has itself. */
+    private void renewCredit(double seconds) {
+        double roomBytes = CATCH_UP_SECONDS * bytesPerSecond - behindBytes();
+        double trickleBytes = TRICKLE * bytesPerSecond * seconds;
+        if (!setsPace) {
+            creditBytes = 0;
+        } else if (roomBytes > 0) {
+            creditBytes = roomBytes / 2;
+        } else {
+            creditBytes = Math.min(0, creditBytes) + trickleBytes;
+        }
+        smallChangeBytes = trickleBytes / 2;
+    }
+}

@@ -1,0 +1,93 @@
+package hushcount.server.ledger.leader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hushcount.server.raft.FollowerLag;
+import hushcount.server.view.ManualClock;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SlowFollowersTest {
+    private static final int TICKS_A_SECOND = 100;
+    private static final int BATCH_BYTES = 20_000;
+    private static final int OFFERED_A_SECOND = BATCH_BYTES * TICKS_A_SECOND;
+
+    private final ManualClock clock = new ManualClock();
+    private final SlowFollowers followers = new SlowFollowers(clock);
+    private double logBytesPerBatchByte = 1;
+    private long loggedBytes;
+    private long doneBytes;
+
+    @ParameterizedTest
+    @CsvSource({"0.05, 1", "0.05, 2", "0.1, 0.3", "0.5, 1", "0.9, 1", "1, 2"})
+    void aSlowFollowerIsKeptBusyAndAFewSecondsBehind(double speed, double expansion) {
+        logBytesPerBatchByte = expansion;
+        run(240, speed);
+        long before = doneBytes;
+        for (int second = 0; second < 300; second++) {
+            run(1, speed);
+            assertThat((loggedBytes - doneBytes) / (speed * OFFERED_A_SECOND))
+                    .as("the seconds that a failover would wait")
+                    .isLessThan(5);
+        }
+        assertThat((doneBytes - before) / 300.0).isGreaterThan(0.9 * speed * OFFERED_A_SECOND);
+        assertThat(followers.laggards()).containsExactly("slow");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 5, 60})
+    void aFollowerThatStopsAndThenCatchesUpSlowsNobody(int secondsAway) {
+        assertThat(run(10, 3)).isOne();
+        assertThat(run(secondsAway, 0)).isOne();
+        assertThat(run(400, 1.2)).isOne();
+        assertThat(followers.laggards()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(doubles = {0, 0.001})
+    void oneThatStallsNoLongerSetsThePaceButIsStillNamed(double speed) {
+        assertThat(run(60, 0.1)).isLessThan(0.2);
+        run(8, speed);
+        assertThat(run(60, speed)).isOne();
+        assertThat(followers.laggards()).containsExactly("slow");
+    }
+
+    @Test
+    void theFullRateReturnsWithinSecondsOfTheFollowersSpeed() {
+        assertThat(run(60, 0.05)).isLessThan(0.2);
+        run(4, 3);
+        assertThat(run(20, 3)).isOne();
+        assertThat(followers.laggards()).isEmpty();
+    }
+
+    @Test
+    void aSmallProducerPassesWhileALargeOneIsInDebt() {
+        run(5, 0.05);
+        for (int second = 0; second < 30; second++) {
+            assertThat(run(1, 0.05)).isLessThan(0.1);
+            assertThat(followers.admit(2000)).isTrue();
+        }
+    }
+
+    /** Returns the share of the batches that were admitted. The follower's speed is a multiple of the offered load. */
+    private double run(int seconds, double speed) {
+        int admitted = 0;
+        for (int tick = 0; tick < seconds * TICKS_A_SECOND; tick++) {
+            clock.advanceMillis(1000 / TICKS_A_SECOND);
+            if (tick % (TICKS_A_SECOND / 2) == 0) {
+                followers.observe(Map.of(
+                        "slow", new FollowerLag(doneBytes, loggedBytes - doneBytes),
+                        "prompt", new FollowerLag(loggedBytes, 0)));
+            }
+            if (followers.admit(BATCH_BYTES)) {
+                admitted++;
+                loggedBytes += (long) (logBytesPerBatchByte * BATCH_BYTES);
+            }
+            doneBytes = Math.min(loggedBytes, doneBytes + (long) (speed * BATCH_BYTES));
+        }
+        return (double) admitted / (seconds * TICKS_A_SECOND);
+    }
+}
