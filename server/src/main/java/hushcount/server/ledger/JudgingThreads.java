@@ -21,6 +21,9 @@ final class JudgingThreads implements AutoCloseable {
     /** The openings that no events wait for, queued or under way. Each keeps its shard's later effects in the heap. */
     final AtomicInteger spareOpeningCount = new AtomicInteger();
 
+    /** Of the entries that all shards have judged and cannot propose yet. */
+    final AtomicLong heldBackBytes = new AtomicLong();
+
     /** Held for a step of any shard's file upkeep, so that the node needs the memory for only one checkpoint. */
     final Lock upkeepTurn = new ReentrantLock(true);
 

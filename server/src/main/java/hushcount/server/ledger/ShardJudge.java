@@ -190,6 +190,16 @@ final class ShardJudge {
         }
 
         @Override
+        public void heldBack(long moreBytes) {
+            threads.heldBackBytes.addAndGet(moreBytes);
+        }
+
+        @Override
+        public boolean holdsBackTooMuch() {
+            return threads.heldBackBytes.get() > heap.heldBackEntries();
+        }
+
+        @Override
         public void filesFailed(IOException cause) {
             fail(cause);
         }

@@ -10,6 +10,11 @@ public record HeapShares(long heap) {
         return heap / 16;
     }
 
+    /** Judged entries that wait for room in their logs. Beyond it the rest of a round gets {@code retry}. */
+    public long heldBackEntries() {
+        return heap / 32;
+    }
+
     /** Logged entries that a slow follower or machine has yet to take. The rest are read back from the disk. */
     public long cachedEntries() {
         return heap / 12;

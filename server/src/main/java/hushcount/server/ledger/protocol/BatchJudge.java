@@ -108,7 +108,7 @@ final class BatchJudge {
         if (today == null || !now.hasBegun()) {
             return;
         }
-        for (EventBatch.Cursor cursor = batch.cursor(); cursor.fill(events, range); ) {
+        for (EventBatch.Cursor cursor = batch.cursor(); !epoch.endangersHeap() && cursor.fill(events, range); ) {
             keys.copy(cursor.array());
             prepareBlock(today);
             host.findOlderIds(events, minutes);

@@ -82,6 +82,7 @@ final class Epoch {
     void flush() {
         if (draft != null) {
             heldBack.add(new Encoded(draft.position, draft.finish(recent)));
+            host.heldBack(heldBack.getLast().bytes.length);
             draft = null;
             proposeWhatFits();
         }
@@ -90,6 +91,11 @@ final class Epoch {
     /** Whether entries wait for room in the log, so that judging more would only lengthen their queue. */
     boolean isBackedUp() {
         return !heldBack.isEmpty();
+    }
+
+    /** A batch's size does not bound its entries: with rollups from the catalogue, one event can make over 20 KB of rows. */
+    boolean endangersHeap() {
+        return isBackedUp() && host.holdsBackTooMuch();
     }
 
     /** This epoch's entries are applied up to that one. */
@@ -103,6 +109,8 @@ final class Epoch {
     }
 
     void fail() {
+        heldBack.forEach(entry -> host.heldBack(-entry.bytes.length));
+        heldBack.clear();
         answers.forEach(answer -> answer.reply.failed());
         answers.clear();
     }
@@ -112,6 +120,7 @@ final class Epoch {
         while (!heldBack.isEmpty()
                 && proposed.stream().mapToLong(entry -> entry.bytes.length).sum() < limits.proposedBytes()) {
             Encoded next = heldBack.removeFirst();
+            host.heldBack(-next.bytes.length);
             proposed.add(next);
             host.propose(next.position, next.bytes);
         }

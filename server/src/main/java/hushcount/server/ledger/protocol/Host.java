@@ -44,6 +44,14 @@ public interface Host {
         return Long.MAX_VALUE;
     }
 
+    /** Notes a change in the bytes of this shard's entries that wait in the heap for room in the log. */
+    default void heldBack(long moreBytes) {}
+
+    /** Whether those of all the node's shards take too much. */
+    default boolean holdsBackTooMuch() {
+        return false;
+    }
+
     /** Sets the minute in which a ledger of an older format counted each event's id, or else a negative number. */
     void findOlderIds(EventColumns events, int[] countedMinutes);
 

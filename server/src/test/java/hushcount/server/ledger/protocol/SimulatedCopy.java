@@ -49,6 +49,8 @@ final class SimulatedCopy implements AutoCloseable {
 
     long allowance = Long.MAX_VALUE / 4;
 
+    long heldBackBytes;
+    long mostHeldBackBytes = Long.MAX_VALUE;
     LocalFiles sharedFiles = _ -> Optional.empty();
 
     private final Path directory;
@@ -153,6 +155,16 @@ final class SimulatedCopy implements AutoCloseable {
         @Override
         public void propose(Position position, byte[] entry) {
             log.propose(SimulatedCopy.this, position, entry);
+        }
+
+        @Override
+        public void heldBack(long moreBytes) {
+            heldBackBytes += moreBytes;
+        }
+
+        @Override
+        public boolean holdsBackTooMuch() {
+            return heldBackBytes > mostHeldBackBytes;
         }
 
         @Override

@@ -1,15 +1,14 @@
 package hushcount.server.raft.run;
 
-import java.util.function.Predicate;
 import static hushcount.server.raft.host.TestGroup.LARGE;
 
-import hushcount.server.raft.FollowerLag;
 import hushcount.server.raft.ReplicaStatus.Role;
 import hushcount.server.raft.host.Rig;
 import hushcount.server.raft.host.TestGroup;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
