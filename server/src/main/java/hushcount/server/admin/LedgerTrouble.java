@@ -7,7 +7,7 @@ package hushcount.server.admin;
  */
 public record LedgerTrouble(Reason reason, String text) {
     public enum Reason {
-        /** Its Raft replica is stopped, waits at the restart gate, or has damaged files. */
+        /** Its Raft replica is stopped, waits at the restart gate, or has damaged or missing files. */
         REPLICA,
         LACKS_DISK,
         LACKS_MEMORY_TO_LOAD,

@@ -208,15 +208,24 @@ final class Copy implements FeedServer.Source {
         return standing != null && standing.forgetsDayAt(new Entry(planned, timeMillis, 0, List.of()));
     }
 
+    /** Whether it is loaded and past its gate, with files that were found sound. */
+    boolean works() {
+        ReplicaStatus status = replica.status();
+        return machine.standing() != null && isReady(status) && status.problem().isEmpty();
+    }
+
+    private boolean isReady(ReplicaStatus status) {
+        return (status.role() == Role.FOLLOWER || status.role() == Role.LEADER) && replica.hasCheckedFiles();
+    }
+
     NodeReport.LedgerCopy report(boolean memoryHasRoom, @Nullable View view) {
         ReplicaStatus status = replica.status();
         Standing standing = machine.standing();
-        Role role = status.role();
-        boolean ready = (role == Role.FOLLOWER || role == Role.LEADER) && standing != null;
+
         return new NodeReport.LedgerCopy(
                 shard.id(),
                 replica.isLeader() && !rescueProof.isOwed(shard) && !owesFloor(),
-                ready && replica.hasCheckedFiles(),
+                standing != null && isReady(status),
                 status.membersSettled() ? status.members() : List.of(),
                 standing == null ? 0 : standing.openMinute() - 1,
                 standing == null ? List.of() : standing.children(),
@@ -248,6 +257,11 @@ final class Copy implements FeedServer.Source {
         }
         if (!status.problem().isEmpty()) {
             return new LedgerTrouble(Reason.REPLICA, status.problem());
+        }
+        if (machine.hasErasedEarly()) {
+            return new LedgerTrouble(
+                    Reason.REPLICA,
+                    "this copy has erased a day that the shard may still need, so it gives no verdicts; it is mended once all of the shard's nodes work");
         }
         if (machine.waitsForMemory()) {
             return new LedgerTrouble(

@@ -3,35 +3,57 @@ package hushcount.server.ledger;
 import hushcount.env.Clock;
 import hushcount.formats.Minutes;
 import hushcount.server.view.ClusterClock;
+import hushcount.server.view.Schedule;
 import hushcount.server.view.View;
+import java.time.Duration;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
- * Tells a copy without a leader which days are over. It goes by the time that most clocks of the shard or of the controller
- * have reached. While too few answer, it carries the last such time on by the monotonic clock, but never beyond the
- * node's own wall clock. So one wrong clock cannot end a day.
+ * Tells a copy which days are over, also while it has no leader.
+ *
+ * <p>The answer is <i>agreed</i> if it rests on the present day's plan and on a time that most clocks of the shard or of the
+ * controller have reached. Listeners must go on time without those too, so the node otherwise guesses. It takes the lateness
+ * of the last settings that it saw, and carries the last agreed time on by its monotonic clock, but never beyond its wall
+ * clock. A guess binds only this node: see {@link EarlyErasures}. Ask every few seconds. Not thread-safe.
  */
 final class Horizon {
+    /** A machine's two clocks can jump together, so a longer gap between two questions counts only as this much. */
+    static final Duration LONGEST_STEP = Duration.ofSeconds(10);
+
+    /** A node that has just started or woken up may have missed a change of the lateness, and is about to hear of it. */
+    static final Duration WAIT_FOR_PLAN = Duration.ofMinutes(1);
+
     private final Clock own;
     private final ClusterClock cluster;
-    /** The last agreed time, less the monotonic clock's reading then. */
-    private OptionalLong leadMillis = OptionalLong.empty();
+
+    /** The last agreed time, carried on to the last question. */
+    private OptionalLong carriedMillis = OptionalLong.empty();
+
+    private long askedAtMillis;
+    private long awakeSinceMillis;
 
     /**
      * All that erasure needs of the view.
      *
+     * @param latenessMillisByDay the last of these days has no plan yet, and stands for all later ones
      * @param groups whose clocks to ask, in this order
      */
     record Outlook(NavigableMap<Integer, Long> latenessMillisByDay, List<List<String>> groups) {
         static Outlook of(View view, List<List<String>> shards) {
+            Schedule schedule = view.schedule();
             NavigableMap<Integer, Long> lateness = new TreeMap<>();
-            view.schedule()
-                    .days()
+            schedule.days()
                     .forEach(day -> lateness.put(day.number(), day.lateness().toMillis()));
+            if (!lateness.isEmpty()) {
+                lateness.put(
+                        lateness.lastKey() + 1,
+                        schedule.latenessOfUnplannedDays().orElseThrow().toMillis());
+            }
             List<String> controller = view.topology().roster().controller().members();
             return new Outlook(
                     lateness,
@@ -44,36 +66,68 @@ final class Horizon {
             var today = now.isPresent() ? latenessMillisByDay.floorEntry(dayOf(now.getAsLong())) : null;
             return today == null ? 0 : dayOf(now.getAsLong() - today.getValue());
         }
+
+        boolean hasPlanAt(OptionalLong now) {
+            return now.isPresent() && latenessMillisByDay.higherKey(dayOf(now.getAsLong())) != null;
+        }
     }
 
     Horizon(Clock own, ClusterClock cluster) {
         this.own = own;
         this.cluster = cluster;
+        askedAtMillis = steadyMillis();
+        awakeSinceMillis = askedAtMillis;
     }
 
-    /** The first day whose listeners may be kept; 0 while that is not known. */
+    /** The first day whose listeners may be kept, be that agreed or a guess; 0 while there is neither. */
     int firstKeptDay(View view, List<String> members) {
         Outlook outlook = Outlook.of(view, List.of(members));
         return outlook.firstKeptDay(trustedMillis(outlook));
     }
 
-    /** For a node that has restarted: the true time has reached this, since an earlier process trusted it. */
-    void resumeFrom(long trustedMillis) {
-        leadMillis = OptionalLong.of(trustedMillis - steadyMillis());
+    /** The same, if it is agreed. */
+    OptionalInt agreedFirstDay(View view, List<String> members) {
+        Outlook outlook = Outlook.of(view, List.of(members));
+        OptionalLong now = agreedMillis(outlook);
+        return outlook.hasPlanAt(now) ? OptionalInt.of(outlook.firstKeptDay(now)) : OptionalInt.empty();
     }
 
+    /** For a node that has restarted: the true time has reached this, since an earlier process trusted it. */
+    void resumeFrom(long trustedMillis) {
+        carriedMillis = OptionalLong.of(trustedMillis);
+    }
+
+    /** The time to erase by. Empty if there is none, or while the node waits for the plan of that time's day. */
     OptionalLong trustedMillis(Outlook outlook) {
-        OptionalLong agreed = outlook.groups().stream()
+        OptionalLong agreed = agreedMillis(outlook);
+        carryOn(agreed);
+        OptionalLong now = agreed.isPresent()
+                ? agreed
+                : carriedMillis.stream()
+                        .map(carried -> Math.min(carried, own.currentTimeMillis()))
+                        .findFirst();
+        boolean hasWaited = askedAtMillis - awakeSinceMillis >= WAIT_FOR_PLAN.toMillis();
+        return hasWaited || outlook.hasPlanAt(now) ? now : OptionalLong.empty();
+    }
+
+    private void carryOn(OptionalLong agreed) {
+        long gapMillis = steadyMillis() - askedAtMillis;
+        askedAtMillis += gapMillis;
+        OptionalLong carried = carriedMillis.stream()
+                .map(millis -> millis + Math.min(gapMillis, LONGEST_STEP.toMillis()))
+                .findFirst();
+        // The monotonic clock of a machine that is suspended stands still, so only the others' clocks show that gap.
+        long missedMillis = agreed.isPresent() ? agreed.getAsLong() - carried.orElse(0) : 0;
+        if (Math.max(gapMillis, missedMillis) > LONGEST_STEP.toMillis()) {
+            awakeSinceMillis = askedAtMillis;
+        }
+        carriedMillis = agreed.isPresent() ? agreed : carried;
+    }
+
+    private OptionalLong agreedMillis(Outlook outlook) {
+        return outlook.groups().stream()
                 .filter(group -> group.size() > 1)
                 .flatMapToLong(group -> cluster.agreedMillis(group).stream())
-                .findFirst();
-        long steadyMillis = steadyMillis();
-        if (agreed.isPresent()) {
-            leadMillis = OptionalLong.of(agreed.getAsLong() - steadyMillis);
-            return agreed;
-        }
-        return leadMillis.stream()
-                .map(lead -> Math.min(steadyMillis + lead, own.currentTimeMillis()))
                 .findFirst();
     }
 

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the logs of the shards that this node leads, on a thread that never waits for a disk. */
@@ -29,7 +30,7 @@ final class Leads implements AutoCloseable {
     private final ClusterView cluster;
     private final ClusterClock clock;
     private final Map<Integer, Copy> copies;
-    private final Capacity capacity;
+    private final Predicate<Copy> couldJudge;
     private final Backlogs backlogs;
     private final Lease lease;
     private final Worker worker;
@@ -37,22 +38,22 @@ final class Leads implements AutoCloseable {
 
     private volatile List<DayRules> openDays = List.of();
 
-    /** Starts at once. */
+    /** Starts at once. A leader that fails the predicate hands its shard over. */
     Leads(
             Environment env,
             Peers peers,
             ClusterView cluster,
             ClusterClock clock,
             Map<Integer, Copy> copies,
-            Capacity capacity,
             Backlogs backlogs,
-            Lease lease) {
+            Lease lease,
+            Predicate<Copy> couldJudge) {
         this.env = env;
         self = peers.self();
         this.cluster = cluster;
         this.clock = clock;
         this.copies = copies;
-        this.capacity = capacity;
+        this.couldJudge = couldJudge;
         this.backlogs = backlogs;
         this.lease = lease;
         worker = new Worker(env, "ledger-leader", Urgency.VERDICT, this::lead);
@@ -112,7 +113,7 @@ final class Leads implements AutoCloseable {
             if (orders != null && standing != null) {
                 restNanos = Math.min(restNanos, copy.proposer.lead(standing, orders));
                 // Here, since a slow disk holds up the upkeep.
-                boolean takesEvents = capacity.hasDisk() && lease.holds() && capacity.hasMemory();
+                boolean takesEvents = couldJudge.test(copy);
                 if (takesEvents && copy.machine.isLarge()) {
                     copy.reconciler.shedIfShort(copy.shard);
                 }

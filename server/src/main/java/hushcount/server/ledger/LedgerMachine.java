@@ -116,6 +116,9 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
     private final Surroundings surroundings;
     private final Outbox outbox;
     private final AtomicInteger firstKeptDay = new AtomicInteger();
+
+    /** Earlier days are over for the whole shard, and not only by this node's guess. */
+    private final AtomicInteger agreedFirstDay = new AtomicInteger();
     /** Guards the committed state, and keeps the commits that the judge is given in their order. */
     private final Lock lock = new ReentrantLock();
 
@@ -270,6 +273,21 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
         }
     }
 
+    /** The same for a day that the shard may log. */
+    void agreeOn(int day) {
+        agreedFirstDay.accumulateAndGet(day, Math::max);
+        keepFrom(day);
+    }
+
+    int firstKeptDay() {
+        return firstKeptDay.get();
+    }
+
+    /** Whether it has given up a day that is not known to be over. See {@link EarlyErasures}. */
+    boolean hasErasedEarly() {
+        return isLoaded() && firstKeptDay.get() > agreedFirstDay.get();
+    }
+
     /** The first day that may not be erased yet, since it is kept or awaits its last audit. Only the files' upkeep may ask. */
     int firstDayToSpare() {
         Loaded state = loaded;
@@ -332,7 +350,7 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
             if (before.forgetsDayBy(state.committed.standing())) {
                 surroundings.listenersDropped(shard);
             }
-            keepFrom(state.committed.standing().firstKeptDay());
+            agreeOn(state.committed.standing().firstKeptDay());
             return APPLIED;
         } catch (MismatchException e) {
             AuditException mismatch = new AuditException(String.valueOf(e.getMessage()));
@@ -528,8 +546,8 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
     }
 
     private void begin(Committed committed, ShardFiles files) {
-        firstKeptDay.accumulateAndGet(
-                Math.max(files.firstKeptDay(), committed.standing().firstKeptDay()), Math::max);
+        agreeOn(committed.standing().firstKeptDay());
+        keepFrom(files.firstKeptDay());
         var judge = new ShardJudge(
                 setting.env,
                 setting.genesis,
@@ -674,6 +692,11 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
         @Override
         public int firstKeptDay() {
             return firstKeptDay.get();
+        }
+
+        @Override
+        public int agreedFirstDay() {
+            return agreedFirstDay.get();
         }
 
         @Override

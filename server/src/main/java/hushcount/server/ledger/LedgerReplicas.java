@@ -137,6 +137,18 @@ final class LedgerReplicas {
         return () -> over.complete(null);
     }
 
+    /** Deletes a shard's copy. It is then opened again, empty, and the others fill it. */
+    void refill(int shard) {
+        following.lock();
+        try {
+            if (copies.containsKey(shard)) {
+                leaving.put(shard, beginLeaving(shard, false));
+            }
+        } finally {
+            following.unlock();
+        }
+    }
+
     private void noteChildren() {
         if (followedVersion == NO_VERSION) {
             return;

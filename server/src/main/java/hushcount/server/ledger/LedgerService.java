@@ -42,6 +42,7 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -65,6 +66,8 @@ public final class LedgerService implements AutoCloseable {
     private final Lease lease;
     private final ProcessorGauge processor;
     private final Horizon horizon;
+    private final EarlyErasures earlyErasures;
+    private final DayFiles dayFiles;
     private final Capacity capacity;
     private final AuditAlarm auditAlarm;
     private final Map<Integer, Copy> copies = new ConcurrentHashMap<>();
@@ -113,6 +116,7 @@ public final class LedgerService implements AutoCloseable {
         lease = new Lease(env);
         processor = new ProcessorGauge(env);
         horizon = new Horizon(env, clock);
+        dayFiles = new DayFiles(env);
         capacity = new Capacity(env, disk, () -> copyBytes().getSum(), this::slotBytes);
         feedServer = new FeedServer(env, peers, copies);
         feed = new PeerFeed(env, peers, cluster, feedServer);
@@ -124,12 +128,21 @@ public final class LedgerService implements AutoCloseable {
                         .orElse(Heirs.Warmth.SMALL));
         leadRoom = new LeadRoom(env, capacity::slotBudgetBytes, this::leadNeeds);
         loadOrder = new LoadOrder(env, this::leadsAtStart);
+        leads = new Leads(
+                env,
+                peers,
+                cluster,
+                clock,
+                copies,
+                backlogs,
+                lease,
+                copy -> takesEvents(copy) && !dayFiles.areOverdue());
         // A node that would refuse all events is not fit to lead.
         fitness = new LeaderFitness(
                 env,
                 peers,
                 shard -> Optional.ofNullable(copies.get(shard))
-                        .filter(_ -> capacity.hasMemory() && capacity.hasDisk() && lease.holds() && !stopping)
+                        .filter(copy -> takesEvents(copy) && dayFiles.areHere() && !stopping)
                         .filter(_ -> !isUnderMaintenance(peers.self()))
                         .map(copy -> copy.replica),
                 heirs,
@@ -137,7 +150,7 @@ public final class LedgerService implements AutoCloseable {
                 this::leadLoad);
         this.disk = disk;
         upgrade = new Upgrade(env, peers.self(), directory, disk, capacity);
-        leads = new Leads(env, peers, cluster, clock, copies, capacity, backlogs, lease);
+
         RememberedHorizon remembered = new RememberedHorizon(env, clock, directory);
         machines = new MachineUpkeep(
                 env, genesis, limits, raft, cluster, remembered, directory, copies.values(), backlogs);
@@ -151,6 +164,7 @@ public final class LedgerService implements AutoCloseable {
                 raft,
                 copies,
                 leads::wake);
+        earlyErasures = new EarlyErasures(env, peers, copies, replicas::refill);
         sweeper = new OlderDaySweeper(env, raft, replicas, remembered, upgrade.forErasers(genesis));
         intake = new Intake(
                 cluster,
@@ -272,6 +286,10 @@ public final class LedgerService implements AutoCloseable {
         return view != null && view.topology().roster().maintenance().containsKey(node);
     }
 
+    private boolean takesEvents(Copy copy) {
+        return capacity.hasMemory() && capacity.hasDisk() && lease.holds() && !copy.machine.hasErasedEarly();
+    }
+
     /** The throttles are asked last, since they charge for what they admit. */
     private boolean hasRoom(Copy copy, EventBatch batch) {
         LedgerShard shard = copy.shard;
@@ -328,14 +346,14 @@ public final class LedgerService implements AutoCloseable {
             return UPKEEP_GAP;
         }
         leads.follow(view);
+        dayFiles.look(view, cluster.clusterTime(view, env).earliestOr(env.currentTimeMillis()), sharedFiles);
         long heldRowBytes = heldRowBytesOfACopy();
         for (Copy copy : copies.values()) {
-            copy.machine.keepFrom(
-                    horizon.firstKeptDay(view, copy.shard.placement().members()));
             copy.outbox().retainFrom(Minutes.firstOf(view.schedule().firstRetainedDay()));
             copy.outbox().trimThrough(view.progress().durableMinute());
             copy.outbox().holdUpTo(heldRowBytes);
             copy.freeTrimmedRows();
+            endDays(view, copy);
         }
         replicas.follow(view);
         loadOrder.review();
@@ -343,6 +361,18 @@ public final class LedgerService implements AutoCloseable {
         lease.renew(confirmedAtNanos);
         leads.tend(view);
         return UPKEEP_GAP;
+    }
+
+    private void endDays(View view, Copy copy) {
+        List<String> members = copy.shard.placement().members();
+        // Asked first, so that it is not the later of the two if both rest on the same clocks.
+        int firstKeptDay = horizon.firstKeptDay(view, members);
+        OptionalInt agreed = horizon.agreedFirstDay(view, members);
+        agreed.ifPresent(copy.machine::agreeOn);
+        copy.machine.keepFrom(firstKeptDay);
+        if (agreed.isPresent()) {
+            earlyErasures.mend(copy);
+        }
     }
 
     /** Holding rows spares a sixth of all writes, but lengthens a restart. So it is only for a disk that cannot keep up otherwise. */

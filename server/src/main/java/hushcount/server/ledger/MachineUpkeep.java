@@ -17,8 +17,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -43,8 +45,11 @@ final class MachineUpkeep implements AutoCloseable {
     private final ClusterView cluster;
     private final Path directory;
     private final RememberedHorizon horizon;
-    /** What was erased while no copy was open, as before the first view. Copies that open later are told. */
+    /** What was erased while no copy was open, as before the first view. */
     private int firstDayWithoutCopies;
+
+    /** The groups that had files then. Each is told once, since a copy that is refilled has the day again. */
+    private final Set<Long> erasedWhileClosed = new HashSet<>();
 
     private volatile @Nullable Thread upkeepThread;
     private int sweptDay;
@@ -165,14 +170,21 @@ final class MachineUpkeep implements AutoCloseable {
         int remembered = horizon.firstKeptDay(
                 cluster.current(),
                 copies.stream().map(copy -> copy.shard.placement().members()).toList());
-        if (copies.isEmpty()) {
-            firstDayWithoutCopies = Math.max(firstDayWithoutCopies, remembered);
+        List<Copy> open = List.copyOf(copies);
+        if (open.isEmpty() && remembered > firstDayWithoutCopies) {
+            erasedWhileClosed.addAll(raft.storedGroups());
+            firstDayWithoutCopies = remembered;
         }
-        List<UpgradingMachine> machines =
-                copies.stream().map(copy -> copy.machine).toList();
-        machines.forEach(machine -> machine.keepFrom(firstDayWithoutCopies));
-        int day =
-                machines.stream().mapToInt(LedgerMachine::firstDayToSpare).min().orElse(firstDayWithoutCopies);
+        for (Copy copy : open) {
+            if (erasedWhileClosed.remove((long) copy.shard.id())) {
+                copy.machine.keepFrom(firstDayWithoutCopies);
+            }
+        }
+        int day = open.stream()
+                .mapToInt(copy -> copy.machine.firstDayToSpare())
+                .min()
+                .orElse(remembered);
+        sweptDay = Math.min(sweptDay, day);
         if (day > sweptDay || (day > 0 && env.nanoTime() - sweptNanos > SWEEP_GAP.toNanos())) {
             raft.destroyKeysBefore(day);
             DayKeys.destroyBefore(LedgerReplicas.scratchIn(directory), day);

@@ -33,6 +33,8 @@ final class ShardJudge {
 
         int firstKeptDay();
 
+        int agreedFirstDay();
+
         long slotAllowance();
 
         boolean areSlotsAwaited();
@@ -207,6 +209,11 @@ final class ShardJudge {
         @Override
         public int firstKeptDay() {
             return owner.firstKeptDay();
+        }
+
+        @Override
+        public int agreedFirstDay() {
+            return owner.agreedFirstDay();
         }
 
         @Override

@@ -50,6 +50,8 @@ public final class PeerMethod {
     public static final int LEDGER_STAMINA = 32;
     /** Whether a node has the disk and memory for more events. */
     public static final int ROOM = 33;
+    /** The first day whose listeners a node's copy of a ledger keeps. 4.0.0 refuses it, which counts as no answer. */
+    public static final int LEDGER_KEPT_DAY = 37;
 
     /** Credit for rows from a node's outboxes, answered once it has some. */
     public static final int ROWS = 40;

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Parameters;
 import hushcount.server.settings.StoreSettings;
+import java.time.Duration;
 import java.util.AbstractList;
 import java.util.Collections;
 import java.util.List;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param lost none in stored formats 1 and 2
  * @param catalogue null until one is stored
  * @param store that of the settings, for all nodes to know; null if there is none
+ * @param lateness that of the settings, by which nodes erase until a day has its plan; null while it is the newest plan's, and at level 4
  */
 public record Schedule(
         long version,
@@ -33,7 +35,8 @@ public record Schedule(
         List<Integer> unrecordedDays,
         LostDays lost,
         @Nullable StoredCatalogue catalogue,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable StoreSettings store) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable StoreSettings store,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Duration lateness) {
     /** Days that follow each other under the same parameters. */
     public record Spending(int firstDay, int lastDay, Parameters parameters) {}
 
@@ -44,19 +47,29 @@ public record Schedule(
 
     /** One in which no day has expired. */
     public Schedule(long version, int firstMinute, int firstRetainedDay, List<Day> days) {
-        this(version, firstMinute, firstRetainedDay, days, List.of(), List.of(), LostDays.NONE, null, null);
+        this(version, firstMinute, firstRetainedDay, days, List.of(), List.of(), LostDays.NONE, null, null, null);
     }
 
     /** The next version, with other days. */
     public Schedule withDays(int first, List<Day> changed) {
         return new Schedule(
-                version + 1, first, firstRetainedDay, changed, expired, unrecordedDays, lost, catalogue, store);
+                version + 1,
+                first,
+                firstRetainedDay,
+                changed,
+                expired,
+                unrecordedDays,
+                lost,
+                catalogue,
+                store,
+                lateness);
     }
 
     /** The next version, with another account of the past. */
     public Schedule withPast(List<Spending> spent, IntStream unrecorded) {
         List<Integer> inOrder = unrecorded.distinct().sorted().boxed().toList();
-        return new Schedule(version + 1, firstMinute, firstRetainedDay, days, spent, inOrder, lost, catalogue, store);
+        return new Schedule(
+                version + 1, firstMinute, firstRetainedDay, days, spent, inOrder, lost, catalogue, store, lateness);
     }
 
     /** The next version, with this in place of the day of its number. */
@@ -70,17 +83,64 @@ public record Schedule(
 
     public Schedule with(StoredCatalogue stored) {
         return new Schedule(
-                version + 1, firstMinute, firstRetainedDay, days, expired, unrecordedDays, lost, stored, store);
+                version + 1,
+                firstMinute,
+                firstRetainedDay,
+                days,
+                expired,
+                unrecordedDays,
+                lost,
+                stored,
+                store,
+                lateness);
     }
 
     public Schedule withStore(@Nullable StoreSettings changed) {
         return new Schedule(
-                version + 1, firstMinute, firstRetainedDay, days, expired, unrecordedDays, lost, catalogue, changed);
+                version + 1,
+                firstMinute,
+                firstRetainedDay,
+                days,
+                expired,
+                unrecordedDays,
+                lost,
+                catalogue,
+                changed,
+                lateness);
+    }
+
+    public Schedule withLateness(Duration changed) {
+        return new Schedule(
+                version + 1,
+                firstMinute,
+                firstRetainedDay,
+                days,
+                expired,
+                unrecordedDays,
+                lost,
+                catalogue,
+                store,
+                changed);
+    }
+
+    /** What the days that have no plan yet will get, unless the settings change first. */
+    public Optional<Duration> latenessOfUnplannedDays() {
+        return Optional.ofNullable(
+                lateness == null && !days.isEmpty() ? days.getLast().lateness() : lateness);
     }
 
     public Schedule with(LostDays changed) {
         return new Schedule(
-                version + 1, firstMinute, firstRetainedDay, days, expired, unrecordedDays, changed, catalogue, store);
+                version + 1,
+                firstMinute,
+                firstRetainedDay,
+                days,
+                expired,
+                unrecordedDays,
+                changed,
+                catalogue,
+                store,
+                lateness);
     }
 
     /** The same version, in which every day knows its counter shards and its first minute. */
@@ -90,7 +150,16 @@ public record Schedule(
         }
         List<Day> complete = days.stream().map(day -> completed(day, topology)).toList();
         return new Schedule(
-                version, firstMinute, firstRetainedDay, complete, expired, unrecordedDays, lost, catalogue, store);
+                version,
+                firstMinute,
+                firstRetainedDay,
+                complete,
+                expired,
+                unrecordedDays,
+                lost,
+                catalogue,
+                store,
+                lateness);
     }
 
     /** A restore moves {@code firstMinute} back, and an abandonment moves the origin on, so either may be the one to know. */
@@ -131,7 +200,8 @@ public record Schedule(
     }
 
     public Schedule retainingFrom(int day) {
-        return new Schedule(version + 1, firstMinute, day, days, expired, unrecordedDays, lost, catalogue, store);
+        return new Schedule(
+                version + 1, firstMinute, day, days, expired, unrecordedDays, lost, catalogue, store, lateness);
     }
 
     public Schedule withoutDaysBefore(int end) {
@@ -145,7 +215,8 @@ public record Schedule(
                 unrecordedDays,
                 lost,
                 catalogue,
-                store);
+                store,
+                lateness);
     }
 
     /** What {@code expired} becomes when the days before one are deleted. */

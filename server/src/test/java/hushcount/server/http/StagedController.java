@@ -116,6 +116,7 @@ final class StagedController extends StagedViews implements ControllerClient {
                         unrecordedDays,
                         LostDays.NONE,
                         catalogue,
+                        null,
                         null),
                 new Progress(
                         published < FIRST ? null : new Publication(published, List.of()),

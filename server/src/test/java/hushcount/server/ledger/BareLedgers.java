@@ -175,11 +175,12 @@ final class BareLedgers extends StagedViews implements AutoCloseable {
         publish(current().topology(), current().schedule(), progress);
     }
 
+    void set(Schedule schedule) {
+        publish(current().topology(), schedule, current().progress());
+    }
+
     void retainFrom(int day) {
-        publish(
-                current().topology(),
-                current().schedule().retainingFrom(day),
-                current().progress());
+        set(current().schedule().retainingFrom(day));
     }
 
     void replan(Caps caps) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.env.Clock;
 import hushcount.formats.Minutes;
+import hushcount.server.view.Schedule;
 import hushcount.server.view.View;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -18,6 +19,8 @@ import org.junit.jupiter.api.io.TempDir;
 class HorizonTest implements Clock {
     /** Midnight plus the lateness. */
     private static final long DUE = Minutes.startMillis(Minutes.firstOf(DAY + 1) + 60);
+
+    private static final List<String> MEMBERS = List.of("a", "b", "c");
 
     private long steadyMillis;
     private long wallMillis = DUE - 1000;
@@ -59,8 +62,59 @@ class HorizonTest implements Clock {
         assertThat(horizon.firstKeptDay(view, List.of("a"))).isZero();
     }
 
+    @Test
+    void aJumpOfBothClocksEndsNoDay() {
+        wallMillis = DUE - Minutes.MILLIS;
+        agreed = OptionalLong.of(wallMillis);
+        assertThat(firstKeptDay()).isEqualTo(DAY);
+
+        agreed = OptionalLong.empty();
+        steadyMillis += Duration.ofHours(26).toMillis();
+        wallMillis += Duration.ofHours(26).toMillis();
+        assertThat(firstKeptDay()).isEqualTo(DAY);
+        assertThat(horizon.agreedFirstDay(view, MEMBERS)).isEmpty();
+    }
+
+    @Test
+    void withoutTodaysPlanANodeThatHasJustWokenWaitsForItAndThenGuesses() {
+        show(withoutTodaysPlan());
+        agreed = OptionalLong.of(DUE - Duration.ofHours(3).toMillis());
+        assertThat(firstKeptDayAfter(Horizon.WAIT_FOR_PLAN.multipliedBy(2))).isEqualTo(DAY);
+
+        agreed = OptionalLong.of(DUE);
+        assertThat(firstKeptDayAfter(Horizon.WAIT_FOR_PLAN.minusSeconds(1))).isZero();
+        assertThat(firstKeptDayAfter(Duration.ofSeconds(1))).isEqualTo(DAY + 1);
+        assertThat(horizon.agreedFirstDay(view, MEMBERS)).isEmpty();
+    }
+
+    @Test
+    void aDayWithoutAPlanHasTheLatenessOfTheSettings() {
+        show(withoutTodaysPlan().withLateness(Duration.ofHours(6)));
+
+        assertThat(firstKeptDayAfter(Duration.ofHours(5))).isEqualTo(DAY);
+        assertThat(firstKeptDayAfter(Duration.ofSeconds(1))).isEqualTo(DAY + 1);
+    }
+
+    private Schedule withoutTodaysPlan() {
+        return view.schedule().withDays(Fixtures.NOON, view.schedule().days().subList(0, 1));
+    }
+
+    private void show(Schedule schedule) {
+        view = new View(view.version() + 1, view.topology(), schedule, view.progress());
+    }
+
+    /** All clocks run for so long, and it is asked every second. */
+    private int firstKeptDayAfter(Duration time) {
+        for (long second = 0; second < time.toSeconds(); second++) {
+            var _ = firstKeptDay();
+            steadyMillis += 1000;
+            agreed = OptionalLong.of(agreed.orElseThrow() + 1000);
+        }
+        return firstKeptDay();
+    }
+
     private int firstKeptDay() {
-        return horizon.firstKeptDay(view, List.of("a", "b", "c"));
+        return horizon.firstKeptDay(view, MEMBERS);
     }
 
     @Override

@@ -53,11 +53,11 @@ class RememberedHorizonTest implements Clock {
     @Test
     void aloneItEndsTheDayOnceItHasRunForTheTimeThatWasLeftOverAnyNumberOfRestarts() {
         for (int minute = 1; minute < 10; minute++) {
-            steadyMillis += Minutes.MILLIS;
+            runFor(Minutes.MILLIS);
             assertThat(firstKeptDay()).isEqualTo(DAY);
             restart();
         }
-        steadyMillis += Minutes.MILLIS - 1;
+        runFor(Minutes.MILLIS - 1);
         assertThat(firstKeptDay()).isEqualTo(DAY);
         steadyMillis += 1;
         assertThat(firstKeptDay()).isEqualTo(DAY + 1);
@@ -69,6 +69,14 @@ class RememberedHorizonTest implements Clock {
         restart();
         agreed = OptionalLong.of(DUE);
         assertThat(firstKeptDay()).isZero();
+    }
+
+    /** Asks every second, as the upkeep does. */
+    private void runFor(long millis) {
+        for (long left = millis; left > 0; left -= 1000) {
+            steadyMillis += Math.min(left, 1000);
+            assertThat(firstKeptDay()).isEqualTo(DAY);
+        }
     }
 
     private void restart() {

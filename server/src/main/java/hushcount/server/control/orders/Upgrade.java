@@ -58,7 +58,11 @@ public record Upgrade(ControllerState state, NodeReports nodeReports) {
                         .allMatch(node -> releaseOf(node.id())
                                 .map(release -> release.folderLevel() >= level.ordered())
                                 .orElseGet(() -> nodeReports.gone(node.id())));
-        return due ? Optional.of(state.withNext(roster().with(Level.at(level.ordered())))) : Optional.empty();
+        // At the new level, the view may show more of the settings.
+        return due
+                ? Optional.of(
+                        state.withNext(roster().with(Level.at(level.ordered()))).with(state.policy()))
+                : Optional.empty();
     }
 
     UpgradeStatus describe() {

@@ -219,7 +219,8 @@ public final class Calendar {
                 days.unrecordedDays(),
                 days.lost(),
                 days.catalogue(),
-                days.store());
+                days.store(),
+                days.lateness());
         return Optional.of(new ControllerState(
                 new View(version, topology, schedule, progress), state.policy(), state.audit(), state.savepoints()));
     }

@@ -7,6 +7,7 @@ import hushcount.server.view.Roster;
 import hushcount.server.view.Schedule;
 import hushcount.server.view.Topology;
 import hushcount.server.view.View;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
@@ -69,12 +70,17 @@ public record ControllerState(View view, Policy policy, List<AuditEntry> audit, 
                 new View(version() + 1, topology(), schedule(), progress), policy, audit, savepoints);
     }
 
-    /** The view follows the settings' object store, which every node must know. */
+    /** The view follows the settings' object store and lateness, which every node must know. */
     public ControllerState with(Policy changed) {
         StoreSettings store = changed.settings().store();
         Schedule schedule = Objects.equals(store, schedule().store())
                 ? schedule()
                 : schedule().withStore(store);
+        Duration lateness = changed.settings().lateness();
+        if (!topology().roster().level().admitsRelease4()
+                && !schedule.latenessOfUnplannedDays().orElse(lateness).equals(lateness)) {
+            schedule = schedule.withLateness(lateness);
+        }
         return new ControllerState(
                 new View(version() + 1, topology(), schedule, progress()), changed, audit, savepoints);
     }

@@ -165,7 +165,8 @@ public record ViewPatch(
                 now.unrecordedDays(),
                 now.lost(),
                 now.catalogue(),
-                now.store());
+                now.store(),
+                now.lateness());
     }
 
     private Schedule merge(Schedule old, Schedule changes) {
@@ -187,6 +188,7 @@ public record ViewPatch(
                 changes.unrecordedDays(),
                 changes.lost(),
                 changes.catalogue(),
-                changes.store());
+                changes.store(),
+                changes.lateness());
     }
 }

@@ -13,7 +13,7 @@ import java.util.List;
  * @param rules days that the shard may not know yet; the first rules given for a day stand
  * @param timeMillis a time in a later minute seals all minutes before it
  * @param splitChild if not 0 and the entry seals, the shard that takes over the upper half of the range
- * @param firstKeptDay the leader has erased earlier days by its clock, so their events are late whatever the logged time is
+ * @param firstKeptDay earlier days are over by the agreed time, or no copy has them, so their events are late whatever the logged time is
  */
 public record Advance(List<DayRules> rules, long timeMillis, int splitChild, int firstKeptDay) {
     /** Leaves the time and the rules as they are. */

@@ -36,6 +36,11 @@ public interface Host {
     /** This copy's earlier days are erased, or are about to be. It never falls. */
     int firstKeptDay();
 
+    /** Earlier days are over for every copy, so the log may say so. It never falls. */
+    default int agreedFirstDay() {
+        return firstKeptDay();
+    }
+
     /** The bytes that open slots may take. A leader exceeds this only as far as it must to open one listener's slots. */
     long slotAllowance();
 

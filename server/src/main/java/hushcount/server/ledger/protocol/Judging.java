@@ -43,7 +43,7 @@ public final class Judging {
     private @Nullable Epoch epoch;
     private @Nullable Round round;
     private boolean closed;
-    /** The host's, read once for each step, so that a day's slots go only if the log is told that its events are late. */
+    /** The host's, read once for each step, so that no event is judged once a day's slots have gone, unless the log says that it is over. */
     private int firstKeptDay;
 
     public Judging(Genesis.HashKey countKey, Host host, Limits limits, Commit first) {
@@ -242,12 +242,13 @@ public final class Judging {
     /** Takes the round as far as it can go without waiting for a disk, and returns whether it is over. */
     private boolean goOn(Round current, Epoch own) {
         while (true) {
-            if (firstKeptDay > own.standing().firstKeptDay()) {
-                own.advance(Advance.none(firstKeptDay));
+            if (firstDayToLog() > own.standing().firstKeptDay()) {
+                own.advance(Advance.none(firstDayToLog()));
             }
             followDays(own.standing());
             Optional<HashRange> rest = current.rest(own.standing().range());
-            if (rest.isEmpty()) {
+            // Without a day's ids, any event might be a resend, so the rest stay at `retry`.
+            if (rest.isEmpty() || firstKeptDay > own.standing().firstKeptDay()) {
                 current.abandonPass();
                 return true;
             }
@@ -289,7 +290,12 @@ public final class Judging {
     }
 
     private Advance advanceOf(Request request) {
-        return new Advance(request.rules(), request.timeMillis(), request.splitChild(), firstKeptDay);
+        return new Advance(request.rules(), request.timeMillis(), request.splitChild(), firstDayToLog());
+    }
+
+    /** Every copy obeys the log, so what this one has erased by a guess stays out of it. */
+    private int firstDayToLog() {
+        return Math.min(firstKeptDay, host.agreedFirstDay());
     }
 
     /** Today has slots, and so has tomorrow once an early event could count in it. */

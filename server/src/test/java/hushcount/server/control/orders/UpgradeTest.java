@@ -11,6 +11,7 @@ import hushcount.server.control.status.Diagnosis;
 import hushcount.server.settings.Settings;
 import hushcount.server.view.Level;
 import hushcount.wire.Program;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -60,6 +61,19 @@ class UpgradeTest {
         cluster.order(new AdminRequest.AddNode(PaperCluster.node(3, 0)));
         cluster.settle();
         assertThat(level()).isEqualTo(Level.at(NEW));
+    }
+
+    @Test
+    void theViewShowsAChangedLatenessOnlyOnceRelease4IsShutOut() {
+        cluster.state = cluster.state.withNext(cluster.state.topology().roster().with(Level.FIRST));
+        Duration raised = Duration.ofHours(6);
+        cluster.order(new AdminRequest.ApplyConfig(new Settings(Settings.DEFAULT.privacy(), raised, Duration.ZERO, 0)));
+        assertThat(cluster.state.schedule().lateness()).isNull();
+
+        cluster.settle();
+        finalizeUpgrade();
+        assertThat(afterReports().admitsRelease4()).isFalse();
+        assertThat(cluster.state.schedule().latenessOfUnplannedDays()).contains(raised);
     }
 
     @Test
