@@ -27,6 +27,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -68,6 +69,13 @@ public final class SharedFiles implements LocalFiles, AutoCloseable {
         RELEASES
     }
 
+    /** How the search for a file has ended, from worst to best. */
+    private enum Search {
+        NOT_FOUND,
+        NOT_COPIED,
+        HERE
+    }
+
     private final Environment env;
     private final Path root;
     private final Path drafts;
@@ -82,6 +90,7 @@ public final class SharedFiles implements LocalFiles, AutoCloseable {
     /** Those that the view has named since they were last offered, so that no change that is under way needs them. */
     private final Set<String> onceNamed = ConcurrentHashMap.newKeySet();
 
+    private final Set<String> lost = ConcurrentHashMap.newKeySet();
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
     private final Map<String, Integer> misses = new HashMap<>();
     private final AtomicLong draftCount = new AtomicLong();
@@ -116,6 +125,11 @@ public final class SharedFiles implements LocalFiles, AutoCloseable {
     @Override
     public Optional<CheckedFile> content(String id) {
         return Optional.ofNullable(held.get(id)).filter(file -> !file.isDamaged());
+    }
+
+    @Override
+    public boolean isLost(String id) {
+        return lost.contains(id) && content(id).isEmpty();
     }
 
     @Override
@@ -195,7 +209,7 @@ public final class SharedFiles implements LocalFiles, AutoCloseable {
         return CompletableFuture.supplyAsync(
                 () -> {
                     inspect(id, need);
-                    if (content(id).isEmpty() && !fetch(id, holder, need)) {
+                    if (content(id).isEmpty() && fetch(id, holder, need) != Search.HERE) {
                         throw new IllegalStateException(peers.self() + " could not copy the file");
                     }
                     return new byte[0];
@@ -211,11 +225,15 @@ public final class SharedFiles implements LocalFiles, AutoCloseable {
         List<String> named = view.sharedFiles();
         followed = named;
 
-        for (String id : named) {
-            Need need = needOf(id, view);
-            inspect(id, need);
-            noteWhether(content(id).isPresent() || load(id) || fetchFromAny(view, id, need), id);
+        // A catalogue can take minutes, which releases must not wait for.
+        for (Need need : List.of(Need.RELEASES, Need.READS)) {
+            for (String id : named) {
+                if (needOf(id, view) == need) {
+                    seek(view, id, need);
+                }
+            }
         }
+        lost.retainAll(named);
         onceNamed.addAll(named);
         List<String> ofClosedDays =
                 view.priceTables().filter(id -> !named.contains(id)).toList();
@@ -229,6 +247,17 @@ public final class SharedFiles implements LocalFiles, AutoCloseable {
         return REST;
     }
 
+    private void seek(View view, String id, Need need) throws IOException {
+        inspect(id, need);
+        Search search = content(id).isPresent() || load(id) ? Search.HERE : fetchFromAny(view, id, need);
+        noteWhether(search == Search.HERE, id);
+        if (search == Search.NOT_FOUND) {
+            lost.add(id);
+        } else {
+            lost.remove(id);
+        }
+    }
+
     /** A closed day cannot be read without its prices. There may be thousands of such files, so they are not mapped. */
     private void keepPriceTables(View view, List<String> tables) {
         if (env.nanoTime() - pricesDoubtedNanos > BETWEEN_CHECKS_OF_PRICES.toNanos()) {
@@ -240,15 +269,21 @@ public final class SharedFiles implements LocalFiles, AutoCloseable {
         // Some that no node can give must not keep the others waiting.
         Collections.shuffle(doubted, env.random());
         for (String id : doubted.subList(0, Math.min(doubted.size(), PRICE_TABLES_PER_STEP))) {
-            noteWhether(prices.check(id) || fetchFromAny(view, id, Need.RELEASES), id);
+            noteWhether(prices.check(id) || fetchFromAny(view, id, Need.RELEASES) == Search.HERE, id);
         }
         tables.forEach(this::release);
     }
 
-    private boolean fetchFromAny(View view, String id, Need need) {
-        return FileSources.toAsk(view.topology().roster(), peers.self(), misses.getOrDefault(id, 0), env.random())
-                .stream()
-                .anyMatch(node -> fetch(id, node, need));
+    private Search fetchFromAny(View view, String id, Need need) {
+        Search best = Search.NOT_FOUND;
+        for (String node :
+                FileSources.toAsk(view.topology().roster(), peers.self(), misses.getOrDefault(id, 0), env.random())) {
+            best = Collections.max(List.of(best, fetch(id, node, need)));
+            if (best == Search.HERE) {
+                break;
+            }
+        }
+        return best;
     }
 
     private void noteWhether(boolean isHere, String id) {
@@ -293,13 +328,13 @@ public final class SharedFiles implements LocalFiles, AutoCloseable {
         }
     }
 
+    /** No release needs a catalogue, even a frozen one. A node without it only leaves the leading to others. */
     private static Need needOf(String id, View view) {
-        StoredCatalogue catalogue = view.schedule().catalogue();
-        return catalogue != null
-                        && catalogue.file().equals(id)
-                        && view.filesOfPlans().noneMatch(id::equals)
-                ? Need.READS
-                : Need.RELEASES;
+        StoredCatalogue stored = view.schedule().catalogue();
+        boolean isCatalogue = (stored != null && stored.file().equals(id))
+                || view.schedule().days().stream()
+                        .anyMatch(day -> id.equals(day.plan().catalogue()));
+        return isCatalogue ? Need.READS : Need.RELEASES;
     }
 
     /** Whether the file is on the disk, and sound. */
@@ -324,22 +359,26 @@ public final class SharedFiles implements LocalFiles, AutoCloseable {
                 : new FileCopier.Offer(root, List.of(file));
     }
 
-    private boolean fetch(String id, String node, Need need) {
+    private Search fetch(String id, String node, Need need) {
         Path folder = draft();
+        var isOffered = new AtomicBoolean();
         try {
             try {
-                copier.fetch(node, KIND, id, folder, bytes -> fits(bytes, need));
+                copier.fetch(node, KIND, id, folder, bytes -> {
+                    isOffered.set(true);
+                    return fits(bytes, need);
+                });
                 Optional<CheckedFile> sound = openIfSound(folder.resolve(id), id);
                 if (sound.isPresent()) {
                     hold(folder.resolve(id), sound.get());
                 }
-                return sound.isPresent();
+                return sound.isPresent() ? Search.HERE : Search.NOT_FOUND;
             } finally {
                 Directories.deleteTree(folder);
             }
         } catch (IOException e) {
             LOG.debug("The shared file {} did not come from {}", id, node, e);
-            return false;
+            return isOffered.get() ? Search.NOT_COPIED : Search.NOT_FOUND;
         }
     }
 

@@ -3,10 +3,7 @@ package hushcount.server.control;
 import hushcount.env.Environment;
 import hushcount.formats.Json;
 import hushcount.formats.Minutes;
-import hushcount.privacy.Calibration;
 import hushcount.privacy.DayPlan;
-import hushcount.privacy.DaySecret;
-import hushcount.privacy.Parameters;
 import hushcount.server.admin.NodeReport;
 import hushcount.server.admin.Refusal;
 import hushcount.server.admin.Status;
@@ -17,8 +14,10 @@ import hushcount.server.control.orders.Protocol.Outcome;
 import hushcount.server.control.orders.SurvivorCheck;
 import hushcount.server.control.orders.Upgrade;
 import hushcount.server.control.placement.CounterPlanner;
+import hushcount.server.control.placement.SharedFileCopies;
 import hushcount.server.control.plan.CapPlanner;
 import hushcount.server.control.plan.CataloguePlanner;
+import hushcount.server.control.plan.DayPlanner;
 import hushcount.server.control.plan.KnownKeysDrafter;
 import hushcount.server.control.plan.KnownKeysPlanner;
 import hushcount.server.control.plan.RisePlanner;
@@ -85,10 +84,8 @@ final class ControllerLeader {
     private final ClockWatch clockWatch;
     private final ExpiryGuard expiry;
     private final FirstMinutes firstMinutes;
-    private final CapPlanner caps;
     private final RisePlanner rises;
-    private final KnownKeysPlanner knownKeys;
-    private final CataloguePlanner catalogues;
+    private final DayPlanner days;
     private final WitnessedLog log;
     private final SaltGuard salts;
     private final StoreCheck storeCheck;
@@ -97,6 +94,7 @@ final class ControllerLeader {
     private @Nullable Double lastReleaseLagSeconds;
     private long handOverAtMillis;
     private int handOvers;
+    private boolean owesPlan;
 
     ControllerLeader(Environment env, Office office, Roster roster)
             throws ExecutionException, InterruptedException, TimeoutException {
@@ -106,12 +104,16 @@ final class ControllerLeader {
         clockWatch = new ClockWatch(office.clock());
         expiry = new ExpiryGuard(office.clock(), steadyMillis());
         firstMinutes = new FirstMinutes(office.peers());
-        caps = new CapPlanner(env, office.counters(), nodeReports);
+        CapPlanner caps = new CapPlanner(env, office.counters(), nodeReports);
         rises = new RisePlanner(env, office.counters(), caps);
-        knownKeys = new KnownKeysPlanner(env, office.drafter());
-        catalogues = new CataloguePlanner(env, office.files());
         punctuality = new Punctuality(steadyMillis());
         log = new WitnessedLog(env, office, nodeReports, roster);
+        days = new DayPlanner(
+                env,
+                caps,
+                new KnownKeysPlanner(env, office.drafter()),
+                new CataloguePlanner(env, office.files(), nodeReports),
+                state().progress().nextMinute());
         storeCheck = new StoreCheck(env, office.store());
         salts = new SaltGuard(
                 env,
@@ -156,7 +158,7 @@ final class ControllerLeader {
         log.commit(new Upgrade(state(), nodeReports).finish());
         if (now.isPresent()) {
             log.commit(new Maintenance(state(), nodeReports).expire(now.getAsLong()));
-            log.commit(Calendar.freeze(state(), now.getAsLong(), day -> planOf(day, now.getAsLong()))
+            log.commit(Calendar.freeze(state(), now.getAsLong(), _ -> planOrHandOver(now.getAsLong()))
                     .map(next -> CounterPlanner.avoidSilentNodes(state(), next, nodeReports)));
         }
         long awaitedMillis = Math.max(lagMillis(now), punctuality.waitedMillis(steadyMillis()));
@@ -187,15 +189,20 @@ final class ControllerLeader {
                 .allMatch(node -> nodeReports.up(node.id()) || nodeReports.isSilent(node.id()));
     }
 
-    /** The controller's members take turns, since any of them may be behind. */
     private void standDownIfUnderMaintenance() {
-        if (!nodeReports.isUnderMaintenance(office.peers().self()) || steadyMillis() < handOverAtMillis) {
-            return;
+        if (nodeReports.isUnderMaintenance(office.peers().self())) {
+            // One that cannot make the plan would hand the lead straight back.
+            List<String> able =
+                    owesPlan ? new SharedFileCopies(state(), nodeReports).plannersWithCatalogue() : clockKeepers();
+            handOverToOneOf(able.stream()
+                    .filter(node -> nodeReports.up(node) && !nodeReports.isUnderMaintenance(node))
+                    .toList());
         }
-        List<String> successors = clockKeepers().stream()
-                .filter(node -> nodeReports.up(node) && !nodeReports.isUnderMaintenance(node))
-                .toList();
-        if (!successors.isEmpty()) {
+    }
+
+    /** They take turns, since any of them may be behind. */
+    private void handOverToOneOf(List<String> successors) {
+        if (!successors.isEmpty() && steadyMillis() >= handOverAtMillis) {
             handOverAtMillis = steadyMillis() + HAND_OVER_GAP_MILLIS;
             office.replica().transferLeadership(successors.get(handOvers++ % successors.size()));
         }
@@ -283,28 +290,13 @@ final class ControllerLeader {
         }
     }
 
-    private Optional<DayPlan> planOf(int day, long nowMillis) {
-        // Both are asked every time, so that their waits run side by side.
-        Optional<Parameters> parameters = caps.next(state(), nowMillis);
-        Optional<KnownKeysPlanner.Choice> known = knownKeys.next(state(), parameters.orElse(null), nowMillis);
-        if (parameters.isEmpty() || known.isEmpty()) {
-            return Optional.empty();
+    private Optional<DayPlan> planOrHandOver(long nowMillis) {
+        Optional<DayPlan> plan = days.next(state(), nowMillis);
+        owesPlan = plan.isEmpty();
+        if (owesPlan) {
+            handOverToOneOf(days.betterPlanners(state()));
         }
-        return catalogues.next(state(), nowMillis).map(frozen -> {
-            Parameters chosen = frozen.applyTo(
-                    parameters.get().priced(known.get().meanPrice()),
-                    state().policy().settings().watch());
-            return new DayPlan(
-                            day,
-                            Calibration.of(chosen).withPrices(known.get().prices()),
-                            DaySecret.generate(env.secureRandom()),
-                            known.get().file())
-                    .withListingLadder(known.get().ladder())
-                    .withCatalogue(
-                            chosen.needCatalogue() && frozen.catalogue().rows() > 0
-                                    ? frozen.catalogue().id()
-                                    : null);
-        });
+        return plan;
     }
 
     private ControllerState state() {

@@ -6,13 +6,16 @@ import static org.assertj.core.api.Assertions.contentOf;
 
 import hushcount.env.Environment;
 import hushcount.fixtures.Eventually;
+import hushcount.privacy.DayPlan;
 import hushcount.server.catalogue.SharedFiles.Need;
+import hushcount.server.control.PaperCluster;
 import hushcount.server.identity.NodeAddress;
 import hushcount.server.peer.Peers;
 import hushcount.server.store.Directories;
 import hushcount.server.store.DiskGuard;
 import hushcount.server.store.FileCopier;
 import hushcount.server.store.MemoryNetwork;
+import hushcount.server.view.Day;
 import hushcount.server.view.Origin;
 import hushcount.server.view.Placement;
 import hushcount.server.view.Progress;
@@ -27,6 +30,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
@@ -139,6 +143,20 @@ class SharedFilesTest extends StagedViews {
     }
 
     @Test
+    void aFrozenCatalogueStaysOutOfTheReserveAndIsNotLostForThat() throws IOException {
+        String frozen = start("n1").add(new byte[4 << 20]);
+        String nowhere = "0".repeat(64);
+        DayPlan plan = new PaperCluster(1, 0).state.schedule().days().getFirst().plan();
+        freeBytes.set(RESERVE + (3 << 20));
+        name(nowhere, new Day(plan.withCatalogue(frozen), Duration.ZERO, Duration.ZERO, false, null));
+        SharedFiles taker = start("n2");
+
+        Eventually.await("both are sought", () -> taker.isLost(nowhere));
+        assertThat(taker.content(frozen)).isEmpty();
+        assertThat(taker.isLost(frozen)).isFalse();
+    }
+
+    @Test
     void atTheReserveAReplacedFileIsDeletedAndUnmappedButNotOneThatIsOnItsWay() throws IOException {
         String old = add(start("n1"));
         name(old);
@@ -188,7 +206,7 @@ class SharedFilesTest extends StagedViews {
         Files.writeString(root.resolve(node).resolve("files").resolve(id), "X", StandardOpenOption.WRITE);
     }
 
-    private void name(String id) {
+    private void name(String id, Day... days) {
         long version = nextVersion();
         List<NodeAddress> nodes = NODES.stream()
                 .map(node -> new NodeAddress(node, node, 7700, ""))
@@ -197,7 +215,7 @@ class SharedFilesTest extends StagedViews {
         show(new View(
                 version,
                 new Topology(version, roster, new Origin(0, 0, List.of()), List.of(), List.of(), List.of()),
-                new Schedule(version, 0, 0, List.of()).with(new StoredCatalogue(id, Instant.EPOCH)),
+                new Schedule(version, 0, 0, List.of(days)).with(new StoredCatalogue(id, Instant.EPOCH)),
                 new Progress(null, 1, 0, 1, 0)));
     }
 

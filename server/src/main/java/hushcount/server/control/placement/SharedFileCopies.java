@@ -4,12 +4,36 @@ import hushcount.server.control.reports.NodeReports;
 import hushcount.server.control.state.ControllerState;
 import hushcount.server.identity.NodeAddress;
 import hushcount.server.view.Roster;
+import hushcount.server.view.StoredCatalogue;
 import java.util.List;
+import java.util.Optional;
 
 /** Which nodes have the catalogue and the known keys, by their reports. */
 public record SharedFileCopies(ControllerState state, NodeReports nodeReports) {
     public boolean lacksSome(String node) {
         return !state.view().sharedFiles().stream().allMatch(file -> has(node, file));
+    }
+
+    /** The members of the controller that could lead it, and plan a day with the stored catalogue. */
+    public List<String> plannersWithCatalogue() {
+        StoredCatalogue stored = state.schedule().catalogue();
+        return roster().controller().members().stream()
+                .filter(member -> nodeReports
+                        .report(member)
+                        .filter(report -> report.controller().ready())
+                        .isPresent())
+                .filter(member -> stored == null || has(member, stored.file()))
+                .toList();
+    }
+
+    /** Says what the next plan will lack, while there is time to mend it. */
+    public Optional<String> warning() {
+        return Optional.ofNullable(state.schedule().catalogue())
+                .filter(_ -> plannersWithCatalogue().isEmpty())
+                .filter(_ -> roster().controller().members().stream().noneMatch(nodeReports::isAwaited))
+                .map(
+                        _ ->
+                                "no node of the controller has the catalogue, so the next day to be planned may get no rollups from it and no watch list; bring back a node that has it, free room on the disks, or store it again");
     }
 
     /** A draining node stays until most of the controller has each file, if it has a copy, or may have the only one. */

@@ -9,8 +9,12 @@ import hushcount.privacy.WatchList;
 import hushcount.server.catalogue.Catalogue;
 import hushcount.server.catalogue.CheckedFile;
 import hushcount.server.catalogue.LocalFiles;
+import hushcount.server.control.placement.SharedFileCopies;
 import hushcount.server.control.release.Calendar;
+import hushcount.server.control.reports.NodeReports;
 import hushcount.server.control.state.ControllerState;
+import hushcount.server.view.StoredCatalogue;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -22,6 +26,12 @@ import org.slf4j.LoggerFactory;
 /** Freezes the stored catalogue with the next plan, and fits that day's rollups to it. One for each term, on its thread. */
 public final class CataloguePlanner {
     private static final Logger LOG = LoggerFactory.getLogger(CataloguePlanner.class);
+
+    /** A catalogue that was only just stored is no reason to change the leader. */
+    private static final Duration USUAL_COPY = Duration.ofSeconds(3);
+
+    /** A day takes no events without a plan, so a copy that no member can finish is given up. */
+    private static final Duration LONGEST_COPY = Duration.ofMinutes(10);
 
     /**
      * What a day's plan takes from the catalogue.
@@ -97,21 +107,44 @@ public final class CataloguePlanner {
     }
 
     private final LocalFiles files;
+    private final NodeReports nodeReports;
     private final PlanPatience patience;
 
-    public CataloguePlanner(Environment env, LocalFiles files) {
+    public CataloguePlanner(Environment env, LocalFiles files, NodeReports nodeReports) {
         this.files = files;
+        this.nodeReports = nodeReports;
         patience = new PlanPatience(env);
     }
 
-    /** For the first day that has no plan; empty while it is worth waiting for this node's copy. */
-    public Optional<Frozen> next(ControllerState state, long nowMillis) {
+    /** For the first day that has no plan; empty while this node or another may yet plan it with the catalogue. */
+    Optional<Frozen> next(ControllerState state, long nowMillis) {
         int day = Calendar.firstUnfrozenDay(state);
-        var _ = patience.await(state, day - 1);
+        boolean waits = isAwaited(state) || patience.timesSpent(state, nowMillis) == 0;
         return read(state, day)
-                .or(() -> patience.timesSpent(state, nowMillis) == 0
-                        ? Optional.empty()
-                        : Optional.of(new Frozen(day, Catalogue.EMPTY, false)));
+                .or(() -> waits ? Optional.empty() : Optional.of(new Frozen(day, Catalogue.EMPTY, false)));
+    }
+
+    /** Whether this node lacks a catalogue that can still be had. The wait begins with the first call for a day. */
+    boolean isAwaited(ControllerState state) {
+        var _ = patience.await(state, Calendar.firstUnfrozenDay(state) - 1);
+        return lackedFile(state)
+                .filter(file -> !holders(state).isEmpty() || !(files.isLost(file) || patience.hasWaited(LONGEST_COPY)))
+                .isPresent();
+    }
+
+    /** The members that should lead the controller in this node's place, since they could make the plan. */
+    List<String> betterPlanners(ControllerState state) {
+        return lackedFile(state).isPresent() && patience.hasWaited(USUAL_COPY) ? holders(state) : List.of();
+    }
+
+    private Optional<String> lackedFile(ControllerState state) {
+        return Optional.ofNullable(state.schedule().catalogue())
+                .map(StoredCatalogue::file)
+                .filter(file -> files.content(file).isEmpty());
+    }
+
+    private List<String> holders(ControllerState state) {
+        return new SharedFileCopies(state, nodeReports).plannersWithCatalogue();
     }
 
     private Optional<Frozen> read(ControllerState state, int day) {

@@ -24,6 +24,7 @@ import hushcount.server.counter.query.KeyCounts;
 import hushcount.server.counter.query.KeyFilter;
 import hushcount.server.counter.query.Page;
 import hushcount.server.view.HeapLender;
+import hushcount.server.view.StoredCatalogue;
 import hushcount.server.view.View;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -118,8 +119,11 @@ public final class KnownKeysDrafter {
         }
 
         private Choice choose(View.Standing before) throws IOException {
-            Catalogue catalogue = Catalogue.of(view, files)
-                    .orElseThrow(() -> new IllegalStateException("this node has no copy of the catalogue yet"));
+            StoredCatalogue stored = view.schedule().catalogue();
+            Catalogue catalogue = stored != null && files.isLost(stored.file())
+                    ? Catalogue.EMPTY
+                    : Catalogue.of(view, files)
+                            .orElseThrow(() -> new IllegalStateException("this node has no copy of the catalogue yet"));
             boolean fits = parameters.fields().contains(catalogue.field());
             KnownKeys known = new KnownKeys(
                     parameters, fits ? catalogue.field() : parameters.fields().getFirst());

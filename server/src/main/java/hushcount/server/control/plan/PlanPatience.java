@@ -59,6 +59,10 @@ final class PlanPatience {
         return hurried ? (env.nanoTime() - sinceNanos) / LAST_CHANCE.toNanos() : 0;
     }
 
+    boolean hasWaited(Duration time) {
+        return env.nanoTime() - sinceNanos >= time.toNanos();
+    }
+
     /** Whether to read again now. Tries grow rarer, since they add to the load that may have failed them. */
     boolean takeTry() {
         long now = env.nanoTime();

@@ -278,6 +278,7 @@ public record Diagnosis(ControllerState state, NodeReports nodeReports) {
                         lostDays(),
                         daysInDoubt(),
                         unknownDays(),
+                        new SharedFileCopies(state, nodeReports).warning().stream(),
                         leaderless(),
                         homeless(),
                         splitsThatWaitForTheTestClock(),
