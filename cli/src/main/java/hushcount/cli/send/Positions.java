@@ -1,113 +1,184 @@
 package hushcount.cli.send;
 
 import hushcount.cli.api.Failure;
+import hushcount.cli.send.TopicRecords.Fit;
 import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.stream.Collectors;
-import org.apache.kafka.clients.consumer.Consumer;
-import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 
-/** Says where to read a partition in which the group has no valid offset. Kafka's client would skip a gap in silence. */
+/**
+ * Decides every offset that a connector commits. It asks neither Kafka nor the cluster; {@link GroupOffsets} does.
+ *
+ * <p>Each offset between the group's first and its committed one has a reason: its record got a verdict, or was left out by options
+ * that have found an event, or is among the stored refusals, or lies in a gap that was reported. The destination's {@link Receipt}
+ * vouches for verdicts, refusals and reports, and a {@link Cursor} holds back what rests on the options.
+ */
 final class Positions {
-    private final Consumer<?, ?> consumer;
-    private final Function<Set<TopicPartition>, Map<TopicPartition, Long>> formerOffsets;
-    private final GroupBookmark bookmark;
     private final Mark mark;
-    private final boolean mayPassGaps;
+    private final Map<TopicPartition, Cursor> cursors = new HashMap<>();
+    /** As many as the destination has batches in flight. */
+    private final Deque<Step> waiting = new ArrayDeque<>();
+
+    private final Map<TopicPartition, OffsetAndMetadata> given = new HashMap<>();
+    private boolean restsOnEarlierRun;
     private boolean isTopicNew;
 
-    Positions(
-            Consumer<?, ?> consumer,
-            Function<Set<TopicPartition>, Map<TopicPartition, Long>> formerOffsets,
-            GroupBookmark bookmark,
-            Mark mark,
-            boolean mayPassGaps) {
-        this.bookmark = bookmark;
-        this.mark = mark;
-        this.formerOffsets = formerOffsets;
-        this.consumer = consumer;
-        this.mayPassGaps = mayPassGaps;
+    private record Step(Map<TopicPartition, OffsetAndMetadata> next, CompletableFuture<Receipt> receipt, Fit fit) {}
+
+    /** Tells the destination of deleted offsets, or fails. */
+    interface GapReport {
+        void report(TopicPartition partition, long from, long to) throws IOException;
     }
 
-    /** The topic was made again after the group began, though Kafka has deleted the offsets that would tell. */
-    void noteNewTopic() {
-        isTopicNew = true;
+    Positions(Mark mark) {
+        this.mark = mark;
     }
 
     /**
-     * Where each of a topic's partitions that has no offset begins. A group's first member commits them for all, so one that
-     * lacks an offset later was added since, and the group is owed all its records. A group that lacks them all is new
-     * only if the cluster has no bookmark of it. An offset before the partition's first makes the next poll find the gap.
+     * Where the partitions without an offset begin. A group's first member commits them for all, so one that lacks an offset later
+     * was added since, and the group is owed all its records. A group that lacks them all is new only if it has no bookmark. An
+     * offset before the partition's first makes the next poll find the gap.
+     *
+     * @param earliest the first offset that Kafka has of each of those partitions
+     * @param others the group's offsets in the other partitions
+     * @param inherited where a new group begins, if not at the earliest offset
      */
-    Map<TopicPartition, OffsetAndMetadata> firstOffsets(String topic) {
-        Set<TopicPartition> partitions = consumer.partitionsFor(topic).stream()
-                .map(info -> new TopicPartition(topic, info.partition()))
-                .collect(Collectors.toCollection(HashSet::new));
-        Map<TopicPartition, OffsetAndMetadata> committed = new HashMap<>(consumer.committed(partitions));
-        committed.values().removeIf(Objects::isNull);
-        partitions.removeAll(committed.keySet());
-        Map<TopicPartition, Long> offsets = new HashMap<>(consumer.beginningOffsets(partitions));
-        Optional<Map<Integer, Long>> unread = bookmark.read();
-        if (unread.isPresent()) {
+    Map<TopicPartition, OffsetAndMetadata> firstOffsets(
+            Map<TopicPartition, Long> earliest,
+            Collection<OffsetAndMetadata> others,
+            Optional<Map<Integer, Long>> bookmark,
+            Function<Set<TopicPartition>, Map<TopicPartition, Long>> inherited) {
+        Map<TopicPartition, Long> offsets = new HashMap<>(earliest);
+        if (bookmark.isPresent()) {
             // What is still there is read again, since deleting a group's offsets is how operators ask for that.
             offsets.replaceAll(
-                    (partition, first) -> Math.min(first, unread.get().getOrDefault(partition.partition(), 0L)));
-            return toCommit(offsets);
-        }
-        if (isTopicNew || committed.values().stream().anyMatch(Mark::isOn)) {
-            offsets.replaceAll((_, _) -> 0L);
-        }
-        offsets.putAll(formerOffsets.apply(partitions));
-        return toCommit(offsets);
-    }
-
-    /** Moves the consumer in partitions that no longer have its offset, and returns the new ones. */
-    Map<TopicPartition, OffsetAndMetadata> resume(OffsetOutOfRangeException problem, Destination destination)
-            throws IOException {
-        Map<TopicPartition, OffsetAndMetadata> committed = consumer.committed(problem.partitions());
-        Map<TopicPartition, Long> offsets = new HashMap<>(consumer.beginningOffsets(problem.partitions()));
-        for (var wanted : problem.offsetOutOfRangePartitions().entrySet()) {
-            TopicPartition partition = wanted.getKey();
-            long first = offsets.getOrDefault(partition, 0L);
-            if (wanted.getValue() < first) {
-                long firstUnread = Math.max(wanted.getValue(), mark.firstUnread(committed.get(partition)));
-                if (firstUnread < first) {
-                    passGap(TopicRecords.sourceOf(partition), firstUnread, first, destination);
-                }
-                continue;
+                    (partition, first) -> Math.min(first, bookmark.get().getOrDefault(partition.partition(), 0L)));
+        } else {
+            if (isTopicNew || others.stream().anyMatch(Mark::isOn)) {
+                offsets.replaceAll((_, _) -> 0L);
             }
-            // The log was cut back, so records that were not read may now have old offsets.
-            OffsetAndMetadata cut = problem instanceof LogTruncationException truncation
-                    ? truncation.divergentOffsets().get(partition)
-                    : null;
-            offsets.put(partition, cut == null ? first : cut.offset());
-            Progress.note("%s no longer has the offset %d, and is read again from %d."
-                    .formatted(TopicRecords.sourceOf(partition), wanted.getValue(), offsets.get(partition)));
+            offsets.putAll(inherited.apply(earliest.keySet()));
         }
-        offsets.forEach(consumer::seek);
-        return toCommit(offsets);
+        Map<TopicPartition, OffsetAndMetadata> first = new HashMap<>();
+        offsets.forEach((partition, offset) -> first.put(partition, Mark.plain(new OffsetAndMetadata(offset))));
+        return first;
     }
 
-    private static Map<TopicPartition, OffsetAndMetadata> toCommit(Map<TopicPartition, Long> offsets) {
-        Map<TopicPartition, OffsetAndMetadata> next = new HashMap<>();
-        offsets.forEach((partition, offset) -> next.put(partition, new OffsetAndMetadata(offset)));
-        return next;
+    /** The destination has been given all that comes before these offsets. */
+    void noteGiven(Map<TopicPartition, OffsetAndMetadata> next) {
+        given.putAll(next);
     }
 
-    private void passGap(String source, long from, long to, Destination destination) throws IOException {
-        String reason = "Kafka deleted the offsets %d to %d before they were read".formatted(from, to - 1);
-        if (!mayPassGaps) {
-            throw new Failure(source + ": " + reason + ". Give --refused or --refused-topic to record that and go on.");
+    /** Passes the offsets from {@code position} up to {@code earliest}, which Kafka has deleted. */
+    void passDeleted(
+            TopicPartition partition,
+            long position,
+            long earliest,
+            @Nullable OffsetAndMetadata committed,
+            GapReport gaps)
+            throws IOException {
+        long firstUnread = Math.max(position, mark.firstUnread(committed));
+        if (firstUnread < earliest) {
+            gaps.report(partition, firstUnread, earliest);
         }
-        destination.lose(Refusals.Refused.of(source, from, Totals.DELETED, reason, new byte[0]), to - from);
+        restsOnEarlierRun |= firstUnread > position;
+        given.put(partition, new OffsetAndMetadata(earliest));
+    }
+
+    /** The log was cut back, so records that were not read may now have the offsets from {@code end} on. */
+    void rewind(TopicPartition partition, long end, @Nullable OffsetAndMetadata committed) {
+        waiting.forEach(step -> step.next.computeIfPresent(partition, (_, next) -> Cursor.atMost(next, end)));
+        cursorOf(partition).startAt(committed);
+        cursorOf(partition).rewind(end);
+    }
+
+    /** The group is owed all of a topic that was made again, so what is already deleted from it shows as a gap. */
+    void startOver(Collection<TopicPartition> assigned) {
+        isTopicNew = true;
+        forget(assigned);
+        assigned.forEach(partition -> cursorOf(partition).pass(new OffsetAndMetadata(0), false));
+    }
+
+    void forget(Collection<TopicPartition> partitions) {
+        waiting.forEach(step -> step.next.keySet().removeAll(partitions));
+        given.keySet().removeAll(partitions);
+        cursors.keySet().removeAll(partitions);
+    }
+
+    /** Takes the receipt for all that was given so far, and acts on those that have come. */
+    void expect(CompletableFuture<Receipt> receipt, Fit fit) {
+        if (!given.isEmpty()) {
+            // The earlier run found no event in what it read, so its doubt is this run's too.
+            waiting.add(new Step(
+                    new HashMap<>(given), receipt, restsOnEarlierRun && fit == Fit.UNTRIED ? Fit.IN_DOUBT : fit));
+            given.clear();
+        }
+        restsOnEarlierRun = false;
+        while (!waiting.isEmpty() && waiting.getFirst().receipt.isDone()) {
+            awaitFirstReceipt();
+        }
+    }
+
+    void awaitReceipts() {
+        while (!waiting.isEmpty()) {
+            awaitFirstReceipt();
+        }
+    }
+
+    /** A step without a final receipt stays first, so that nothing after it is ever committed. */
+    private void awaitFirstReceipt() {
+        if (waiting.getFirst().receipt.join() != Receipt.FINAL) {
+            throw new Failure(
+                    "some records got no verdict, so their offsets are not committed. Run the command again.");
+        }
+        Step step = waiting.removeFirst();
+        step.next.forEach((partition, next) -> cursorOf(partition).pass(next, step.fit == Fit.IN_DOUBT));
+        if (step.fit == Fit.PROVEN) {
+            cursors.values().forEach(Cursor::release);
+        }
+    }
+
+    /** Whether some offsets will stay held, unless an event comes. */
+    boolean holdsAny(Fit fit) {
+        return fit == Fit.IN_DOUBT
+                || (fit == Fit.UNTRIED && cursors.values().stream().anyMatch(Cursor::isHeld));
+    }
+
+    boolean hasUncommitted() {
+        return cursors.values().stream().anyMatch(Cursor::isUncommitted);
+    }
+
+    /** They may be committed once the refusals so far are stored. The group's offsets are asked for only if some are held. */
+    Map<TopicPartition, OffsetAndMetadata> toCommit(
+            Function<Set<TopicPartition>, Map<TopicPartition, OffsetAndMetadata>> committed) {
+        Set<TopicPartition> unstarted = new HashSet<>(cursors.keySet());
+        unstarted.removeIf(partition -> !cursorOf(partition).lacksStart());
+        if (!unstarted.isEmpty()) {
+            committed
+                    .apply(unstarted)
+                    .forEach((partition, offset) -> cursorOf(partition).startAt(offset));
+        }
+        Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
+        cursors.forEach((partition, cursor) -> cursor.toCommit().ifPresent(offset -> offsets.put(partition, offset)));
+        return offsets;
+    }
+
+    void noteCommitted() {
+        cursors.values().forEach(Cursor::noteCommitted);
+    }
+
+    private Cursor cursorOf(TopicPartition partition) {
+        return cursors.computeIfAbsent(partition, _ -> new Cursor(mark));
     }
 }

@@ -128,8 +128,8 @@ public final class SendCommand implements Callable<Integer> {
                     !dryRun);
             Mark mark = new Mark(
                     Mark.digest(List.of(layoutOptions.meaning(), options.idsFromOffsets, options.registry != null)));
-            TopicSource source = new TopicSource(
-                    kafka, connection.api(Role.INGEST), group, mark, options, records, refusals, dryRun);
+            TopicSource source =
+                    new TopicSource(kafka, connection.api(Role.INGEST), group, mark, options, records, refusals);
             try (Closeable _ =
                     options.metrics == null ? null : TopicMetrics.serve(options.metrics, totals, source, connection)) {
                 return send(source, client, refusals);

@@ -2,6 +2,7 @@ package hushcount.cli.send;
 
 import hushcount.cli.kafka.Kafka;
 import java.time.Duration;
+import java.util.function.Function;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.Uuid;
 
@@ -9,16 +10,24 @@ import org.apache.kafka.common.Uuid;
 final class TopicIdentity {
     private static final Duration PATIENCE = Duration.ofSeconds(5);
 
-    private final Admin admin;
     private final String topic;
     private final String kafkaCluster;
+    private final Function<Duration, Uuid> presentId;
     private Uuid id;
 
-    TopicIdentity(Admin admin, String topic) {
+    /** @param presentId asks the brokers, with that much patience */
+    TopicIdentity(String topic, String kafkaCluster, Function<Duration, Uuid> presentId) {
         this.topic = topic;
-        this.admin = admin;
-        id = Kafka.describe(admin, topic, Kafka.FIRST_CONTACT).topicId();
-        kafkaCluster = Kafka.clusterId(admin);
+        this.kafkaCluster = kafkaCluster;
+        this.presentId = presentId;
+        id = presentId.apply(Kafka.FIRST_CONTACT);
+    }
+
+    static TopicIdentity of(Admin admin, String topic) {
+        return new TopicIdentity(
+                topic,
+                Kafka.clusterId(admin),
+                patience -> Kafka.describe(admin, topic, patience).topicId());
     }
 
     String name() {
@@ -38,7 +47,7 @@ final class TopicIdentity {
     /** Whether the topic is another than at the last call. */
     boolean hasChanged() {
         Uuid before = id;
-        id = Kafka.describe(admin, topic, PATIENCE).topicId();
+        id = presentId.apply(PATIENCE);
         return !id.equals(before);
     }
 }

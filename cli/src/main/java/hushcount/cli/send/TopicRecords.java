@@ -29,6 +29,15 @@ final class TopicRecords {
     private long invalid;
     private long skipped;
 
+    /** What is known of the options. With a wrong --field or --where no record is an event. */
+    enum Fit {
+        /** They have found no event, but dropped no record either. */
+        UNTRIED,
+        /** They have dropped records, and found no event. */
+        IN_DOUBT,
+        PROVEN
+    }
+
     TopicRecords(RecordReader.Rules rules, boolean commits) {
         this.commits = commits;
         this.rules = rules;
@@ -51,9 +60,16 @@ final class TopicRecords {
         }
     }
 
-    /** With a wrong --field or --where no record is an event, and committing would pass over them all. */
-    boolean areOptionsInDoubt() {
-        return !sawEvent && (skipped > 0 || (invalid > 0 && !rules.keepsRefused()));
+    /** False in a dry run. */
+    boolean areCommitted() {
+        return commits;
+    }
+
+    Fit fit() {
+        if (sawEvent) {
+            return Fit.PROVEN;
+        }
+        return skipped > 0 || (invalid > 0 && !rules.keepsRefused()) ? Fit.IN_DOUBT : Fit.UNTRIED;
     }
 
     private void requireFittingOptions(Destination destination) throws IOException {
@@ -104,6 +120,15 @@ final class TopicRecords {
         } else {
             skip(destination);
         }
+    }
+
+    void passGap(TopicPartition partition, long from, long to, Destination destination) throws IOException {
+        String source = sourceOf(partition);
+        String reason = "Kafka deleted the offsets %d to %d before they were read".formatted(from, to - 1);
+        if (commits && !rules.keepsRefused()) {
+            throw new Failure(source + ": " + reason + ". Give --refused or --refused-topic to record that and go on.");
+        }
+        destination.lose(Refusals.Refused.of(source, from, Totals.DELETED, reason, new byte[0]), to - from);
     }
 
     static String sourceOf(TopicPartition partition) {

@@ -2,7 +2,6 @@ package hushcount.cli.send;
 
 import hushcount.cli.api.Api;
 import hushcount.cli.api.Deadline;
-import hushcount.cli.api.Failure;
 import hushcount.cli.kafka.Kafka;
 import java.io.IOException;
 import java.time.Duration;
@@ -15,17 +14,12 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.Consumer;
-import org.apache.kafka.clients.consumer.ConsumerRecords;
-import org.apache.kafka.clients.consumer.NoOffsetForPartitionException;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 
 /** Reads a topic of events. A dry run starts at the group's offsets, but never joins it. */
 final class TopicSource implements Source {
-    private static final Duration POLL = Duration.ofMillis(200);
-    private static final Duration OUTAGE_PAUSE = Duration.ofSeconds(1);
+    private static final Duration COMMIT_PERIOD = Duration.ofSeconds(1);
     private static final Duration STOP_PATIENCE = Duration.ofSeconds(10);
 
     private final Kafka kafka;
@@ -34,7 +28,6 @@ final class TopicSource implements Source {
     private final Mark mark;
     private final TopicOptions options;
     private final Refusals refusals;
-    private final boolean dryRun;
     private final TopicRecords records;
     private volatile long lag;
     private volatile long lastPollMillis = System.currentTimeMillis();
@@ -48,15 +41,13 @@ final class TopicSource implements Source {
             Mark mark,
             TopicOptions options,
             TopicRecords records,
-            Refusals refusals,
-            boolean dryRun) {
+            Refusals refusals) {
         this.kafka = kafka;
         this.api = api;
         this.group = group;
         this.mark = mark;
         this.options = options;
         this.refusals = refusals;
-        this.dryRun = dryRun;
         this.records = records;
     }
 
@@ -67,13 +58,13 @@ final class TopicSource implements Source {
         try (Consumer<byte[], byte[]> consumer = kafka.consumer(group.name())) {
             // The first contact, which names a missing topic or login better than the admin would.
             kafka.partitions(consumer, options.topic());
-            TopicIdentity identity = new TopicIdentity(admin, options.topic());
-            try (GroupBookmark bookmark = new GroupBookmark(api, group.name(), identity)) {
-                Reading reading = new Reading(consumer, bookmark, destination);
-                if (dryRun) {
-                    reading.rehearse();
+            TopicIdentity topic = TopicIdentity.of(admin, options.topic());
+            try (ClusterBookmark bookmark = new ClusterBookmark(api, group.name(), topic)) {
+                Run run = new Run(consumer, topic, bookmark, destination);
+                if (records.areCommitted()) {
+                    run.deliver();
                 } else {
-                    reading.deliver(identity);
+                    run.rehearse();
                 }
             }
         } finally {
@@ -82,129 +73,93 @@ final class TopicSource implements Source {
         }
     }
 
-    private final class Reading {
+    /** Polls until it is stopped or at the end, through any outage of Kafka. */
+    private final class Run {
         private final Consumer<byte[], byte[]> consumer;
-        private final Destination destination;
-        private final GroupBookmark bookmark;
-        private final Positions positions;
+        private final TopicIdentity topic;
+        private final Bookmark bookmark;
+        private final Positions positions = new Positions(mark);
+        private final GroupOffsets offsets;
+        private final TopicReader reader;
         private Map<TopicPartition, Long> ends;
-        private boolean areEndsOfOldTopic;
+        private String topicIdOfEnds;
 
-        Reading(Consumer<byte[], byte[]> consumer, GroupBookmark bookmark, Destination destination) {
-            this.bookmark = bookmark;
+        Run(Consumer<byte[], byte[]> consumer, TopicIdentity topic, Bookmark bookmark, Destination destination) {
             this.consumer = consumer;
-            this.destination = destination;
-            ends = presentEnds();
-            positions = new Positions(
+            this.topic = topic;
+            this.bookmark = bookmark;
+            offsets = new GroupOffsets(
                     consumer,
-                    partitions -> group.formerOffsets(kafka, partitions),
+                    topic,
+                    positions,
                     bookmark,
-                    mark,
-                    dryRun || refusals.needsRecords());
+                    partitions -> group.formerOffsets(kafka, partitions),
+                    refusals);
+            reader = new TopicReader(consumer, offsets, positions, records, destination);
+            ends = presentEnds();
+            topicIdOfEnds = topic.id();
         }
 
         void rehearse() throws IOException {
             consumer.assign(ends.keySet());
             for (boolean atEnd = false; !stopping && !atEnd; ) {
-                atEnd = step(this::seekOwn, _ -> {}, () -> false, () -> isAt(ends, consumer));
-                destination.flush().join();
+                atEnd = step(() -> isAt(ends(), consumer));
+                reader.destination().flush().join();
             }
         }
 
-        private void seekOwn(Map<TopicPartition, OffsetAndMetadata> first) {
-            first.keySet().stream()
-                    .filter(consumer.assignment()::contains)
-                    .forEach(partition -> consumer.seek(partition, first.get(partition)));
-        }
-
-        void deliver(TopicIdentity identity) throws IOException {
-            Offsets offsets = new Offsets(consumer, bookmark, mark, refusals, () -> {
-                boolean changed = identity.hasChanged();
-                if (changed) {
-                    areEndsOfOldTopic = true;
-                    positions.noteNewTopic();
-                }
-                return changed;
-            });
-            // A group that an earlier release began, or whose offsets an operator has set, may commit nothing for a
-            // week.
+        void deliver() throws IOException {
+            // A group that an earlier release began, or whose offsets were set by hand, may commit nothing for a week.
             bookmark.note(consumer.committed(ends.keySet()));
-            consumer.subscribe(List.of(options.topic()), offsets);
+            consumer.subscribe(List.of(topic.name()), offsets);
             // The last commit may be the one that finds a new topic.
             do {
-                readToEnd(offsets);
+                readToEnd();
                 offsets.commitAll();
-            } while (!stopping && areEndsOfOldTopic);
+            } while (!stopping && !topicIdOfEnds.equals(topic.id()));
         }
 
-        private void readToEnd(Offsets offsets) throws IOException {
+        private void readToEnd() throws IOException {
+            Deadline nextCommit = Deadline.after(COMMIT_PERIOD);
             for (boolean atEnd = false; !stopping && !atEnd; ) {
-                atEnd = step(
-                        offsets::begin,
-                        offsets::advance,
-                        offsets::startOverIfTopicChanged,
-                        () -> options.untilEnd && offsets.isAssigned() && isGroupAtEnd());
-                offsets.commitAfter(destination.flush(), records.areOptionsInDoubt());
+                atEnd = step(() -> options.untilEnd && offsets.isAssigned() && isGroupAtEnd());
+                reader.flush();
+                if (nextCommit.passed()) {
+                    nextCommit = Deadline.after(COMMIT_PERIOD);
+                    offsets.keepUp();
+                }
             }
+        }
+
+        /** Those that the topic had at the start, or when it was found to be a new one. */
+        private Map<TopicPartition, Long> ends() {
+            if (!topicIdOfEnds.equals(topic.id())) {
+                ends = presentEnds();
+                topicIdOfEnds = topic.id();
+            }
+            return ends;
         }
 
         private Map<TopicPartition, Long> presentEnds() {
-            return consumer.endOffsets(kafka.partitions(consumer, options.topic()));
+            return consumer.endOffsets(kafka.partitions(consumer, topic.name()));
         }
 
         /** A member that commits nothing must leave, or those that wait for its offsets never end. */
         private boolean isGroupAtEnd() {
-            if (areEndsOfOldTopic) {
-                ends = presentEnds();
-                areEndsOfOldTopic = false;
-            }
-            return isAt(ends, consumer) && (records.areOptionsInDoubt() || othersAreAt(ends, consumer));
+            return isAt(ends(), consumer) && (positions.holdsAny(records.fit()) || othersAreAt(ends, consumer));
         }
 
-        private void beginUnlessClusterIsAway(
-                java.util.function.Consumer<Map<TopicPartition, OffsetAndMetadata>> begin) {
+        private boolean step(BooleanSupplier atEnd) throws IOException {
             try {
-                begin.accept(positions.firstOffsets(options.topic()));
-            } catch (Failure e) {
-                if (!e.mayPass()) {
-                    throw e;
-                }
-                Progress.note("Waiting for the cluster: " + e.getMessage());
-                Deadline.sleep(OUTAGE_PAUSE);
-            }
-        }
-
-        /** Passes on one poll, and tells whether that was the last. */
-        private boolean step(
-                java.util.function.Consumer<Map<TopicPartition, OffsetAndMetadata>> begin,
-                java.util.function.Consumer<Map<TopicPartition, OffsetAndMetadata>> advance,
-                BooleanSupplier startsOver,
-                BooleanSupplier atEnd)
-                throws IOException {
-            try {
-                try {
-                    ConsumerRecords<byte[], byte[]> polled = poll(consumer);
-                    records.pass(polled, lag, destination);
-                    advance.accept(polled.nextOffsets());
-                    return atEnd.getAsBoolean();
-                } catch (NoOffsetForPartitionException _) {
-                    if (!startsOver.getAsBoolean()) {
-                        beginUnlessClusterIsAway(begin);
-                    }
-                } catch (OffsetOutOfRangeException e) {
-                    // An old topic's offset says nothing of what a new one has lost.
-                    if (!startsOver.getAsBoolean()) {
-                        advance.accept(positions.resume(e, destination));
-                    }
-                }
+                return reader.poll(TopicSource.this::notePoll, atEnd);
             } catch (KafkaException e) {
                 if (!Kafka.isOutage(e)) {
                     throw e;
                 }
                 Progress.note("Waiting for " + Kafka.failure(e).getMessage());
-                Deadline.sleep(OUTAGE_PAUSE);
+                Deadline.sleep(TopicReader.OUTAGE_PAUSE);
+                return false;
             }
-            return false;
         }
     }
 
@@ -222,13 +177,9 @@ final class TopicSource implements Source {
         return lastPollMillis;
     }
 
-    private ConsumerRecords<byte[], byte[]> poll(Consumer<byte[], byte[]> consumer) {
-        ConsumerRecords<byte[], byte[]> polled = consumer.poll(POLL);
+    private void notePoll(long recordsLeft) {
         lastPollMillis = System.currentTimeMillis();
-        lag = consumer.assignment().stream()
-                .mapToLong(partition -> consumer.currentLag(partition).orElse(0))
-                .sum();
-        return polled;
+        lag = recordsLeft;
     }
 
     private static boolean isAt(Map<TopicPartition, Long> ends, Consumer<?, ?> consumer) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.cli.api.Api;
 import hushcount.cli.e2e.Cli;
+import hushcount.cli.e2e.Drill;
 import hushcount.cli.local.FreePorts;
 import hushcount.cli.local.LocalCluster;
 import hushcount.client.HushcountClient;
@@ -255,6 +256,42 @@ class ConnectorIT {
     }
 
     @Test
+    void aRestartWithAMistypedConditionDoesNotHideWhatWasDeletedMeanwhile() {
+        create("mistyped", 1);
+        produce("mistyped", n -> play("a" + n, EVE, SONG));
+        send("mistyped", "--until-end --where kind=Song").finish().ok();
+        deleteBefore("mistyped", PLAYS);
+        send("mistyped", "--until-end --where kind=Song").finish().ok();
+
+        send("mistyped", "--until-end --where kind=song").finish().failsWith("offsets 0 to 199");
+    }
+
+    @Test
+    void aConnectorAndAnExportOutliveTheOneNodeThatTheyWereGiven() throws IOException {
+        create("lasting", 1);
+        Files.write(work.resolve("login"), List.of("metadata.max.age.ms=500"), StandardOpenOption.APPEND);
+        try (Drill three = new Drill(Files.createDirectory(work.resolve("three")), 3, EXACT, EVE)) {
+            three.publishUntil(EVE.plusSeconds(60));
+            String given = " --dir three/cluster --url " + three.node("n1").url();
+            try (Cli.Run connector = launch(sendCommand("lasting", "--json") + given);
+                    Cli.Run export = launch("export --follow --out releases" + given)) {
+                produce("lasting", n -> play("a" + n, EVE, ""));
+                connector.await(() -> committed("lasting") == PLAYS);
+                export.await(() -> export.out().lines().count() == 1);
+
+                three.node("n1").kill();
+                join(admin.createPartitions(Map.of("lasting", NewPartitions.increaseTo(2)))
+                        .all());
+                Eventually.await("the new partition", () -> partitions("lasting") == 2);
+                produce("lasting", n -> play("b" + n, EVE, ""));
+                connector.await(() -> committed("lasting") == 2 * PLAYS);
+                three.setClock(EVE.plusSeconds(120));
+                export.await(() -> export.out().lines().count() == 2);
+            }
+        }
+    }
+
+    @Test
     void aTopicThatIsMadeAgainGetsFirstOffsetsThoughEveryRecordIsSkipped() throws IOException {
         create("anew", 1);
         produce("anew", n -> play("a" + n, EVE, ""));
@@ -337,6 +374,7 @@ class ConnectorIT {
         assertThat(Json.MAPPER.readTree(next.out()).path("deleted").asInt(0))
                 .as("the deleted records")
                 .isEqualTo(30);
+        assertThat(next.err()).containsOnlyOnce("made again");
     }
 
     /** Deleting the group leaves what its expiry leaves. */
@@ -596,14 +634,22 @@ class ConnectorIT {
     }
 
     private Cli.Run send(String topic, String options) {
-        return start("send --kafka %s --kafka-config login --topic %s --group %<s %s"
-                .formatted(broker.address, topic, options));
+        return start(sendCommand(topic, options));
+    }
+
+    private String sendCommand(String topic, String options) {
+        return "send --kafka %s --kafka-config login --topic %s --group %<s %s"
+                .formatted(broker.address, topic, options);
     }
 
     private Cli.Run start(String command) {
+        return launch(command + " --dir cluster");
+    }
+
+    private Cli.Run launch(String command) {
         return Cli.in(work)
                 .with("HUSHCOUNT_JAVA_OPTS", LocalCluster.QUICK_START)
-                .start((Object[]) (command + " --dir cluster").split(" "));
+                .start((Object[]) command.split(" "));
     }
 
     private static String play(String id, Instant time, String more) {

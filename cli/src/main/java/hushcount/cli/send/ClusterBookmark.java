@@ -18,15 +18,10 @@ import java.util.concurrent.TimeUnit;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 
-/**
- * A copy of a group's committed offsets in the cluster's {@link Bookmarks}, which outlasts Kafka's own. It is saved in the
- * background, so it may be some seconds behind after a kill. A gap is then reported too large, and never too small.
- */
-final class GroupBookmark implements AutoCloseable {
+/** A bookmark among the cluster's {@link Bookmarks}. It is saved in the background, so it may be some seconds behind after a kill. */
+final class ClusterBookmark implements Bookmark, AutoCloseable {
     private static final Duration PERIOD = Duration.ofSeconds(10);
     private static final Duration CLOSE_PATIENCE = Duration.ofSeconds(5);
-    /** What a node of 3.0.0 answers, as it keeps no bookmarks. */
-    private static final int NOT_FOUND = 404;
 
     private final Api api;
     private final String reader;
@@ -35,18 +30,17 @@ final class GroupBookmark implements AutoCloseable {
     private CompletableFuture<?> saving = CompletableFuture.completedFuture(null);
     private Deadline nextSave = Deadline.after(Duration.ZERO);
 
-    GroupBookmark(Api api, String group, TopicIdentity topic) {
+    ClusterBookmark(Api api, String group, TopicIdentity topic) {
         this.api = api;
         this.topic = topic;
         reader = Mark.digest(List.of(topic.kafkaCluster(), topic.name(), group));
     }
 
-    /** By partition, the first offset that the group has not read of the present topic. Nothing if the group is new. */
-    Optional<Map<Integer, Long>> read() {
+    @Override
+    public Optional<Map<Integer, Long>> read() {
         Api.Response answer = api.read(Api.withQuery(Bookmarks.HTTP_PATH, Map.of("reader", reader)));
-        List<Place> places = answer.status() == NOT_FOUND
-                ? List.of()
-                : Json.MAPPER.treeToValue(answer.require(), Places.class).places();
+        List<Place> places =
+                Json.MAPPER.treeToValue(answer.require(), Places.class).places();
         Map<Integer, Long> offsets = new HashMap<>();
         places.stream()
                 .filter(place -> place.log().equals(topic.id()))
@@ -54,7 +48,8 @@ final class GroupBookmark implements AutoCloseable {
         return places.isEmpty() ? Optional.empty() : Optional.of(offsets);
     }
 
-    void note(Map<TopicPartition, OffsetAndMetadata> committed) {
+    @Override
+    public void note(Map<TopicPartition, OffsetAndMetadata> committed) {
         committed.forEach((partition, offset) -> {
             if (offset != null) {
                 unsaved.put(
@@ -64,7 +59,8 @@ final class GroupBookmark implements AutoCloseable {
         saveIfDue();
     }
 
-    void saveIfDue() {
+    @Override
+    public void saveIfDue() {
         if (!unsaved.isEmpty() && saving.isDone() && nextSave.passed()) {
             nextSave = Deadline.after(PERIOD);
             saving = CompletableFuture.runAsync(this::save, Thread::startVirtualThread);
@@ -75,11 +71,8 @@ final class GroupBookmark implements AutoCloseable {
         List<Place> places = List.copyOf(unsaved.values());
         try {
             if (!places.isEmpty()) {
-                Api.Response answer = api.query(Bookmarks.HTTP_PATH, new Places(places));
-                if (answer.status() != NOT_FOUND) {
-                    answer.require();
-                    places.forEach(place -> unsaved.remove(place.partition(), place));
-                }
+                api.query(Bookmarks.HTTP_PATH, new Places(places)).require();
+                places.forEach(place -> unsaved.remove(place.partition(), place));
             }
         } catch (Failure e) {
             Progress.note("The cluster has no copy of the newest offsets yet: " + e.getMessage());

@@ -1,0 +1,205 @@
+package hushcount.cli.send;
+
+import hushcount.cli.api.Failure;
+import hushcount.cli.kafka.Kafka;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.consumer.CommitFailedException;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
+import org.apache.kafka.clients.consumer.LogTruncationException;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.RebalanceInProgressException;
+
+/**
+ * Tells {@link Positions} what Kafka and the bookmark hold, and carries out what it decides. A commit that is missed costs only
+ * duplicates. It runs on the consumer's thread.
+ */
+final class GroupOffsets implements ConsumerRebalanceListener {
+    private static final Duration COMMIT_PATIENCE = Duration.ofSeconds(5);
+
+    private final Consumer<?, ?> consumer;
+    private final TopicIdentity topic;
+    private final Positions positions;
+    private final Bookmark bookmark;
+    private final Function<Set<TopicPartition>, Map<TopicPartition, Long>> formerOffsets;
+    private final Refusals refusals;
+    private String announcedTopicId = "";
+    private boolean assigned;
+
+    GroupOffsets(
+            Consumer<?, ?> consumer,
+            TopicIdentity topic,
+            Positions positions,
+            Bookmark bookmark,
+            Function<Set<TopicPartition>, Map<TopicPartition, Long>> formerOffsets,
+            Refusals refusals) {
+        this.consumer = consumer;
+        this.topic = topic;
+        this.positions = positions;
+        this.bookmark = bookmark;
+        this.formerOffsets = formerOffsets;
+        this.refusals = refusals;
+    }
+
+    /** False until the group has dealt out its partitions, and while it does so again. */
+    boolean isAssigned() {
+        return assigned;
+    }
+
+    /** Of each partition that has no offset. */
+    Map<TopicPartition, OffsetAndMetadata> firstOffsets() {
+        Set<TopicPartition> partitions = consumer.partitionsFor(topic.name()).stream()
+                .map(info -> new TopicPartition(topic.name(), info.partition()))
+                .collect(Collectors.toCollection(HashSet::new));
+        Map<TopicPartition, OffsetAndMetadata> committed = new HashMap<>(consumer.committed(partitions));
+        committed.values().removeIf(Objects::isNull);
+        partitions.removeAll(committed.keySet());
+        Optional<Map<Integer, Long>> unread = bookmark.read();
+        if (unread.filter(Map::isEmpty).isPresent()) {
+            announceNewTopic();
+        }
+        return positions.firstOffsets(consumer.beginningOffsets(partitions), committed.values(), unread, formerOffsets);
+    }
+
+    /**
+     * Commits first offsets at once, or records that come and go while nobody reads would leave no gap. The next poll finds
+     * them, or asks again.
+     */
+    void begin() {
+        Map<TopicPartition, OffsetAndMetadata> first = firstOffsets();
+        try {
+            commit(first);
+        } catch (KafkaException e) {
+            noteIfPassing(e);
+        }
+    }
+
+    /** Moves the consumer in partitions that no longer have its offset. Kafka's client would skip a gap in silence. */
+    void resume(OffsetOutOfRangeException problem, Positions.GapReport gaps) throws IOException {
+        Map<TopicPartition, OffsetAndMetadata> committed = consumer.committed(problem.partitions());
+        Map<TopicPartition, Long> earliest = consumer.beginningOffsets(problem.partitions());
+        for (var wanted : problem.offsetOutOfRangePartitions().entrySet()) {
+            TopicPartition partition = wanted.getKey();
+            long next = earliest.getOrDefault(partition, 0L);
+            if (wanted.getValue() < next) {
+                positions.passDeleted(partition, wanted.getValue(), next, committed.get(partition), gaps);
+            } else {
+                next = cutOf(partition, problem).orElse(next);
+                positions.rewind(partition, next, committed.get(partition));
+                Progress.note("%s no longer has the offset %d, and is read again from %d."
+                        .formatted(TopicRecords.sourceOf(partition), wanted.getValue(), next));
+            }
+            consumer.seek(partition, next);
+        }
+    }
+
+    private static Optional<Long> cutOf(TopicPartition partition, OffsetOutOfRangeException problem) {
+        return problem instanceof LogTruncationException truncation
+                ? Optional.ofNullable(truncation.divergentOffsets().get(partition))
+                        .map(OffsetAndMetadata::offset)
+                : Optional.empty();
+    }
+
+    /** Tells whether it did. */
+    boolean startOverIfTopicChanged() {
+        if (!topic.hasChanged()) {
+            return false;
+        }
+        announceNewTopic();
+        positions.startOver(consumer.assignment());
+        consumer.assignment().forEach(partition -> consumer.seek(partition, 0));
+        return true;
+    }
+
+    private void announceNewTopic() {
+        if (!announcedTopicId.equals(topic.id())) {
+            announcedTopicId = topic.id();
+            Progress.note("The topic was deleted and made again, and is read from its start.");
+        }
+    }
+
+    /** Waits for the receipts first. */
+    void commitAll() {
+        positions.awaitReceipts();
+        commitSettled();
+    }
+
+    /** A turn of a running connector. */
+    void keepUp() {
+        if (!positions.hasUncommitted()) {
+            watchTopic();
+        }
+        commitSettled();
+        bookmark.saveIfDue();
+    }
+
+    @Override
+    public void onPartitionsAssigned(Collection<TopicPartition> partitions) {
+        assigned = true;
+    }
+
+    /** The next owner would otherwise send again what is in flight here. */
+    @Override
+    public void onPartitionsRevoked(Collection<TopicPartition> partitions) {
+        commitAll();
+        onPartitionsLost(partitions);
+    }
+
+    @Override
+    public void onPartitionsLost(Collection<TopicPartition> partitions) {
+        assigned = false;
+        positions.forget(partitions);
+    }
+
+    /** A new topic that is as long as the old one brings no record, and so no commit. */
+    private void watchTopic() {
+        try {
+            startOverIfTopicChanged();
+        } catch (KafkaException e) {
+            if (!Kafka.isOutage(e)) {
+                throw e;
+            }
+        }
+    }
+
+    private void commitSettled() {
+        if (!positions.hasUncommitted()) {
+            return;
+        }
+        try {
+            refusals.store();
+            startOverIfTopicChanged();
+            commit(positions.toCommit(partitions -> consumer.committed(partitions, COMMIT_PATIENCE)));
+            positions.noteCommitted();
+        } catch (KafkaException e) {
+            noteIfPassing(e);
+        } catch (IOException e) {
+            throw new Failure("cannot write the refused events", e);
+        }
+    }
+
+    private void commit(Map<TopicPartition, OffsetAndMetadata> offsets) {
+        consumer.commitSync(offsets, COMMIT_PATIENCE);
+        bookmark.note(offsets);
+    }
+
+    private static void noteIfPassing(KafkaException e) {
+        if (!(e instanceof CommitFailedException || e instanceof RebalanceInProgressException || Kafka.isOutage(e))) {
+            throw e;
+        }
+        Progress.note("The offsets are not committed yet: " + e.getMessage());
+    }
+}

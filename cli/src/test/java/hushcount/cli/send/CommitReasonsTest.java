@@ -1,0 +1,258 @@
+package hushcount.cli.send;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hushcount.cli.api.Failure;
+import hushcount.cli.send.ModelTopic.Place;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.junit.jupiter.api.Test;
+
+/** The connector's own reading and committing against a model of Kafka, with the reasons recorded outside it. */
+class CommitReasonsTest {
+    private static final int SEEDS = 400;
+    private static final int STEPS = 250;
+    private static final List<String> KINDS = List.of("song", "advert");
+    /** The second is mistyped. */
+    private static final List<String> WANTED_KINDS = List.of("song", "Song");
+
+    @Test
+    void everyCommittedOffsetHasAReasonAndTheRightOptionsReachTheEnd() throws IOException {
+        for (int seed = 0; seed < SEEDS; seed++) {
+            History history = new History(seed);
+            for (int step = 0; step < STEPS; step++) {
+                history.takeAnyStep();
+                history.checkReasons();
+            }
+            history.readToEnd();
+            history.checkReasons();
+        }
+    }
+
+    private static String play(String kind) {
+        return """
+                {"event_id": "e", "user": "u", "time": "2026-03-06T05:00:00Z", "track": "t", "kind": "%s"}""".formatted(kind);
+    }
+
+    private static final class History {
+        private final int seed;
+        private final Random random;
+        private final ModelTopic topic;
+        private final LaggingBookmark bookmark = new LaggingBookmark();
+        /** By a verdict, a kept refusal or a reported gap. */
+        private final Set<Place> accounted = new HashSet<>();
+        /** By the options that find events. What the mistyped ones leave out has no reason. */
+        private final Set<Place> filtered = new HashSet<>();
+
+        private boolean hasFoundEvent;
+        private Connector connector;
+
+        History(int seed) throws IOException {
+            this.seed = seed;
+            random = new Random(seed);
+            topic = new ModelTopic(random);
+            connector = anyConnector();
+            while (topic.groupOffsets.isEmpty()) {
+                connector.poll();
+            }
+            bookmark.saveIfDue();
+        }
+
+        private Connector anyConnector() {
+            return new Connector(WANTED_KINDS.get(random.nextInt(2)), random.nextInt(3) == 0);
+        }
+
+        void takeAnyStep() throws IOException {
+            try {
+                switch (random.nextInt(16)) {
+                    case 0, 1, 2 -> topic.append(topic.anyPartition(), anyRecord());
+                    case 3 -> topic.deleteSome();
+                    case 4 -> connector = anyConnector();
+                    case 5 -> takeRareStep();
+                    case 6, 7, 8 -> connector.answerOldest();
+                    case 9, 10 -> connector.offsets.keepUp();
+                    case 11 -> connector.rebalance();
+                    default -> connector.poll();
+                }
+            } catch (Failure e) {
+                assertThat(e).hasMessageContaining("before they were read");
+                connector.rebalance();
+                connector = anyConnector();
+            }
+        }
+
+        private String anyRecord() {
+            return random.nextInt(5) == 0 ? "{broken" : play(KINDS.get(random.nextInt(2)));
+        }
+
+        private void takeRareStep() {
+            switch (random.nextInt(8)) {
+                case 0 -> topic.makeAgain();
+                case 1 -> topic.addPartition();
+                case 2, 3 -> topic.groupOffsets.clear();
+                default -> connector.losePartitions();
+            }
+        }
+
+        void checkReasons() {
+            topic.groupOffsets.forEach((partition, committed) -> assertThat(LongStream.range(0, committed.offset())
+                            .mapToObj(offset -> new Place(topic.generation, partition.partition(), offset))
+                            .filter(place -> !accounted.contains(place) && !(hasFoundEvent && filtered.contains(place)))
+                            .toList())
+                    .as("committed without a reason, with seed %d", seed)
+                    .isEmpty());
+        }
+
+        void readToEnd() throws IOException {
+            topic.append(topic.anyPartition(), play("song"));
+            connector = new Connector("song", true);
+            for (int step = 0; step < 4 * STEPS && !isAtEnd(); step++) {
+                connector.poll();
+                connector.answerOldest();
+                connector.offsets.keepUp();
+            }
+            assertThat(isAtEnd()).as("at the end, with seed %d", seed).isTrue();
+        }
+
+        private boolean isAtEnd() {
+            return topic.partitions.stream()
+                    .allMatch(partition -> topic.groupOffsets.containsKey(partition)
+                            && topic.groupOffsets.get(partition).offset() == topic.end(partition));
+        }
+
+        /** One run of the command, and the cluster that answers it. A run that is replaced was killed. */
+        private final class Connector implements Destination {
+            private final ModelTopic.Member member = topic.new Member(this::notePolled);
+            private final Deque<Runnable> answers = new ArrayDeque<>();
+            private final String wantedKind;
+            private final boolean keepsRefused;
+            private final GroupOffsets offsets;
+            private final TopicReader reader;
+            private List<Place> batch = new ArrayList<>();
+
+            Connector(String wantedKind, boolean keepsRefused) {
+                this.wantedKind = wantedKind;
+                this.keepsRefused = keepsRefused;
+                LayoutOptions options = new LayoutOptions();
+                options.conditions = List.of("kind=" + wantedKind);
+                var rules = new RecordReader.Rules(
+                        RowRules.fixed(options, List.of("track"), true), null, false, keepsRefused);
+                var identity = new TopicIdentity(ModelTopic.NAME, "kafka", _ -> new Uuid(1, topic.generation));
+                Positions positions = new Positions(new Mark(wantedKind));
+                bookmark.belongTo(identity);
+                offsets =
+                        new GroupOffsets(member, identity, positions, bookmark, _ -> Map.of(), new RefusalSamples(""));
+                reader = new TopicReader(member, offsets, positions, new TopicRecords(rules, true), this);
+            }
+
+            private void notePolled(ConsumerRecord<byte[], byte[]> record) {
+                if (wantedKind.equals("song") && !new String(record.value(), UTF_8).equals(play("song"))) {
+                    filtered.add(new Place(topic.generation, record.partition(), record.offset()));
+                }
+            }
+
+            void poll() throws IOException {
+                reader.poll(_ -> {}, () -> false);
+                reader.flush();
+            }
+
+            void answerOldest() {
+                Optional.ofNullable(answers.poll()).ifPresent(Runnable::run);
+            }
+
+            void rebalance() {
+                while (!answers.isEmpty()) {
+                    answerOldest();
+                }
+                offsets.onPartitionsRevoked(topic.partitions);
+                member.rejoin();
+            }
+
+            void losePartitions() {
+                offsets.onPartitionsLost(topic.partitions);
+                member.rejoin();
+            }
+
+            @Override
+            public void add(Row row) {
+                hasFoundEvent |= row.problem() == null;
+                if (row.problem() == null || keepsRefused) {
+                    batch.add(placeOf(row.source(), row.line()));
+                }
+            }
+
+            @Override
+            public void lose(Refusals.Refused report, long records) {
+                LongStream.range(0, records).forEach(n -> batch.add(placeOf(report.source(), report.line() + n)));
+            }
+
+            @Override
+            public CompletableFuture<Receipt> flush() {
+                List<Place> sent = batch;
+                batch = new ArrayList<>();
+                CompletableFuture<Receipt> receipt = new CompletableFuture<>();
+                answers.add(() -> {
+                    accounted.addAll(sent);
+                    receipt.complete(Receipt.FINAL);
+                });
+                return receipt;
+            }
+
+            private Place placeOf(String source, long offset) {
+                return new Place(topic.generation, Integer.parseInt(source.replaceFirst(".*/", "")), offset);
+            }
+        }
+    }
+
+    /** A kill loses what was noted since the last save. */
+    private static final class LaggingBookmark implements Bookmark {
+        private record Saved(String topicId, long offset) {}
+
+        private final Map<Integer, Saved> saved = new HashMap<>();
+        private final Map<Integer, Saved> unsaved = new HashMap<>();
+        private TopicIdentity topic;
+
+        void belongTo(TopicIdentity ofNewRun) {
+            topic = ofNewRun;
+            unsaved.clear();
+        }
+
+        @Override
+        public Optional<Map<Integer, Long>> read() {
+            Map<Integer, Long> offsets = new HashMap<>();
+            saved.forEach((partition, place) -> {
+                if (place.topicId.equals(topic.id())) {
+                    offsets.put(partition, place.offset);
+                }
+            });
+            return saved.isEmpty() ? Optional.empty() : Optional.of(offsets);
+        }
+
+        @Override
+        public void note(Map<TopicPartition, OffsetAndMetadata> committed) {
+            committed.forEach(
+                    (partition, offset) -> unsaved.put(partition.partition(), new Saved(topic.id(), offset.offset())));
+        }
+
+        @Override
+        public void saveIfDue() {
+            saved.putAll(unsaved);
+        }
+    }
+}
