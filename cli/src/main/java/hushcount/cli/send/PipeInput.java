@@ -12,8 +12,6 @@ import org.jspecify.annotations.Nullable;
 
 /** An input that may pause. Its events must not wait for their batch to fill, nor their failure for more input. */
 final class PipeInput extends InputStream implements Arrivals {
-    private static final Duration PATIENCE = Duration.ofSeconds(5);
-
     private final InputStream raw;
     private final Destination destination;
     private final ByteBuffer early = ByteBuffer.allocate(1 << 16).flip();
@@ -58,18 +56,18 @@ final class PipeInput extends InputStream implements Arrivals {
     @Override
     public Patience beginPatience() {
         return new Patience() {
-            private long leftNanos = PATIENCE.toNanos();
+            private long waitedNanos;
 
             @Override
-            public boolean moreComes() throws IOException {
+            public boolean moreComesWithin(Duration inAll) throws IOException {
                 if (available() > 0) {
                     return true;
                 }
                 // Time that the destination takes is not the pipe's.
                 CompletableFuture<Boolean> came = readWhileSending().thenApply(_ -> true);
                 long since = System.nanoTime();
-                boolean more = join(came.completeOnTimeout(false, leftNanos, TimeUnit.NANOSECONDS));
-                leftNanos -= System.nanoTime() - since;
+                boolean more = join(came.completeOnTimeout(false, inAll.toNanos() - waitedNanos, TimeUnit.NANOSECONDS));
+                waitedNanos += System.nanoTime() - since;
                 return more;
             }
         };
@@ -78,7 +76,7 @@ final class PipeInput extends InputStream implements Arrivals {
     @Override
     public void noteOpenQuote(long line) {
         Progress.note(
-                "Line %d opens a quote, and the lines after it are not sent until it is closed, or 4 KiB of rows show it to be a stray one. If no cell holds a line end, give --one-line-rows."
+                "Line %d opens a quote, and the lines after it are not sent until it is closed. If no cell holds a line end, give --one-line-rows."
                         .formatted(line));
     }
 

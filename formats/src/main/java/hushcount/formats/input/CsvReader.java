@@ -7,11 +7,13 @@ import hushcount.wire.EventRules;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +22,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class CsvReader implements EventReader {
     private static final int ROWS_THAT_SHOW_THE_WIDTH = 16;
-    private static final int MOST_AWAITED_CELL_BYTES = 4 * ParsedEvent.MOST_VALUE_BYTES;
+    /** Short enough that rows which wait behind a stray quote do not turn late unseen. */
+    private static final Duration FOR_OPEN_QUOTE = Duration.ofSeconds(30);
+
     private static final Pattern YEAR_OR_TIMESTAMP = Pattern.compile("[0-9]{4}");
 
     private final Input input;
@@ -52,8 +56,8 @@ final class CsvReader implements EventReader {
     CsvReader(Input input, EventLayout layout) throws IOException {
         this.input = input;
         this.layout = layout;
-        row = new CsvRow(input, layout.hasOneLineRows(), this::isStrayQuote);
-        wholeRow = new CsvRow(input, layout.hasOneLineRows(), this::isStrayQuote);
+        row = new CsvRow(input, layout.hasOneLineRows(), this::awaitRestOfCell);
+        wholeRow = new CsvRow(input, layout.hasOneLineRows(), this::awaitRestOfCell);
         wholeRow.forgetPadding();
         event = new ParsedEvent(layout);
         keyRows = layout.listsKeys() ? new KeyFileRows(layout) : null;
@@ -228,7 +232,7 @@ final class CsvReader implements EventReader {
     }
 
     private @Nullable String shapeFault(CsvHeader columns) {
-        if (row.lines() > 1 && line > lastDoubtfulLine && holdsRows(row.text())) {
+        if (row.lines() > 1 && line > lastDoubtfulLine && countRows(row.text().lines()) > 1) {
             lastDoubtfulLine = line + row.lines() - 1;
             doubt = "a quote on line %d is closed only on line %d, but these lines look like rows; a cell that holds"
                             .formatted(line, lastDoubtfulLine)
@@ -253,36 +257,38 @@ final class CsvReader implements EventReader {
     }
 
     /**
-     * A stray quote before sound rows, and a cell with forged rows whose writer has paused, can be the same bytes. Only the size
-     * speaks for one: to wait for ever would hold up a live pipe, and to give up at once would read a listener's title as events.
+     * A stray quote before sound rows, and a cell with forged rows whose writer has paused, can be the same bytes. To wait for ever
+     * would hold up the first, and to read on would count a listener's title as events. So the input fails.
      */
-    private boolean isStrayQuote(String rowText, int cellBytes) {
-        if (cellBytes > MOST_AWAITED_CELL_BYTES && holdsRows(rowText)) {
-            return true;
-        }
+    private void awaitRestOfCell(String rowText, int offset) throws IOException {
         if (lineOfLastOpenQuote != line) {
             lineOfLastOpenQuote = line;
             input.arrivals().noteOpenQuote(line);
         }
-        return false;
+        if (!input.comesWithin(offset, FOR_OPEN_QUOTE)
+                && countRows(rowText.lines().skip(1)) > 0) {
+            throw new BadInputException(
+                    "line %d opens a quote that is not closed after %d s, and the lines after it may be rows or a cell's text."
+                                    .formatted(line, FOR_OPEN_QUOTE.toSeconds())
+                            + " Nothing from that line on was taken. If no cell holds a line end, send it again with"
+                            + " --one-line-rows");
+        }
     }
 
-    /** Whether several lines of a row would each pass for one, if quotes meant nothing. */
-    private boolean holdsRows(String rowText) {
+    /** The lines that would each pass for a row, if quotes meant nothing. */
+    private long countRows(Stream<String> lines) {
         CsvHeader columns = header;
         if (columns == null) {
-            return false;
+            return 0;
         }
         Pattern cut = Pattern.compile(Pattern.quote(Character.toString(separator)));
-        return rowText.lines()
-                        .map(text -> List.of(cut.split(text.replace("\"", ""), -1)))
-                        .filter(cells -> cells.size() >= Math.max(2, columns.namedColumns()))
-                        .filter(cells -> layout.listsKeys()
-                                || cells.stream()
-                                        .skip(columns.columnOf(layout.timeSource()))
-                                        .anyMatch(this::isTime))
-                        .count()
-                > 1;
+        return lines.map(text -> List.of(cut.split(text.replace("\"", ""), -1)))
+                .filter(cells -> cells.size() >= Math.max(2, columns.namedColumns()))
+                .filter(cells -> layout.listsKeys()
+                        || cells.stream()
+                                .skip(columns.columnOf(layout.timeSource()))
+                                .anyMatch(this::isTime))
+                .count();
     }
 
     private void readRow(CsvHeader columns, @Nullable String fault) throws IOException {

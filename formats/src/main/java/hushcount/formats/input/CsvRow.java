@@ -25,10 +25,10 @@ final class CsvRow {
     private int length;
     private int lines;
 
-    /** Decides about a cell of several lines that a pipe has kept open for longer than the reader's patience. */
+    /** Is told when a pipe pauses inside a cell of several lines. */
     interface OpenQuotes {
-        /** Takes the row's text so far, and how many of its bytes are in the open cell. */
-        boolean isStray(String rowText, int cellBytes);
+        /** Returns if the row is to be read on, however long that takes. The pause comes before the offset. */
+        void awaitRest(String rowText, int offset) throws IOException;
     }
 
     /** With {@code isOneLine}, a line's end ends the row, also inside quotes. */
@@ -60,7 +60,7 @@ final class CsvRow {
             offset = trim ? pastSpaces(offset) : offset;
             boolean inQuotes = input.at(offset) == '"';
             int from = inQuotes ? offset + 1 : offset;
-            int to = inQuotes ? closingQuote(from) : plainEnd(from, separator);
+            int to = inQuotes ? closingQuote(from, /* looksAhead= */ start > 0) : plainEnd(from, separator);
             if (inQuotes && input.at(to) != '"') {
                 return "a quote is never closed";
             }
@@ -108,7 +108,8 @@ final class CsvRow {
         return offset;
     }
 
-    private int closingQuote(int from) throws IOException {
+    private int closingQuote(int from, boolean looksAhead) throws IOException {
+        boolean spansLines = false;
         for (int offset = from; ; offset++) {
             int b = input.at(offset);
             if (b < 0 || (b == '"' && input.at(offset + 1) != '"')) {
@@ -117,8 +118,12 @@ final class CsvRow {
             if (isLineEnd(b) && isOneLine) {
                 return offset;
             }
-            if (isLineEnd(b) && !input.comesSoon(offset + 1) && openQuotes.isStray(text(offset), offset - from)) {
-                return offset;
+            spansLines |= isLineEnd(b);
+            if (spansLines && !input.comesSoon(offset + 1)) {
+                if (looksAhead) {
+                    return offset;
+                }
+                openQuotes.awaitRest(text(offset + 1), offset + 1);
             }
             offset += b == '"' ? 1 : 0;
             lines += b == '\n' || (b == '\r' && input.at(offset + 1) != '\n') ? 1 : 0;

@@ -4,6 +4,7 @@ import hushcount.wire.LittleEndian;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PushbackInputStream;
+import java.time.Duration;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,7 @@ final class Input {
     static final int END = -1;
     static final int TOO_FAR = -2;
 
+    private static final Duration SOON = Duration.ofSeconds(5);
     private static final long ONES = 0x0101010101010101L;
 
     private final InputStream in;
@@ -43,13 +45,17 @@ final class Input {
         return start + offset < end ? bytes[start + offset] & 0xFF : fillThrough(offset);
     }
 
-    /** Whether {@link #at} would answer soon, for the offset after those that it has reached. Each record has one patience. */
     boolean comesSoon(int offset) throws IOException {
+        return comesWithin(offset, SOON);
+    }
+
+    /** Whether {@link #at} would answer in time, for the offset after those that it has reached. A record's waits add up. */
+    boolean comesWithin(int offset, Duration inAll) throws IOException {
         if (start + offset < end || ended || in.available() > 0) {
             return true;
         }
         patience = patience == null ? arrivals.beginPatience() : patience;
-        return patience.moreComes();
+        return patience.moreComesWithin(inAll);
     }
 
     private int fillThrough(int offset) throws IOException {

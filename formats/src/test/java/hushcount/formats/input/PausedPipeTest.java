@@ -2,11 +2,12 @@ package hushcount.formats.input;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
-import hushcount.fixtures.KnownBug;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -15,15 +16,16 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A pipe whose writer pauses after every byte, for longer than any patience. */
+/** A pipe whose writer pauses after every byte. */
 class PausedPipeTest implements Arrivals {
     private static final String CELL_WITH_ROWS = "e,u,@,\"title\ne,other,@,forged\nend\"\ne,u,@,last\n";
 
     private final List<Long> openQuotes = new ArrayList<>();
+    private Duration pause = Duration.ofSeconds(10);
 
     @Override
     public Patience beginPatience() {
-        return () -> false;
+        return inAll -> pause.compareTo(inAll) <= 0;
     }
 
     @Override
@@ -46,18 +48,26 @@ class PausedPipeTest implements Arrivals {
     }
 
     @Test
-    void aStrayQuoteHoldsUpOnlyTheNextFourKibibytesOfRows() throws IOException {
-        InputStream pipe = paused("e,u,@,\"Heroes\n" + "e,u,@,a\n".repeat(1000));
+    void rowsBehindAQuoteThatStaysOpenForAMinuteAreNotGuessedAt() throws IOException {
+        pause = Duration.ofMinutes(1);
+        InputStream pipe = paused("e,u,@,first\ne,u,@,\"Heroes\n" + "e,u,@,a\n".repeat(1000));
         EventReader reader = EventReader.open(pipe, null, EventLayout.standard(List.of("track")), this);
 
-        assertThat(reader.next().problem()).contains("a quote is never closed");
-        assertThat(pipe.readAllBytes().length)
-                .as("bytes that it has not waited for")
-                .isGreaterThan(20_000);
+        assertThat(reader.next().field(0)).hasToString("first");
+        assertThatExceptionOfType(BadInputException.class)
+                .isThrownBy(reader::next)
+                .withMessageContainingAll("line 3", "--one-line-rows");
     }
 
     @Test
-    void andItCostsOnlyItsOwnLine() throws IOException {
+    void aCellWhoseLinesAreNoRowsMayPauseForAnyTime() throws IOException {
+        pause = Duration.ofDays(1);
+
+        assertThat(tracks(paused("e,u,@,\"two\nlines\"\ne,u,@,a\n"), this)).containsExactly("two\nlines", "a");
+    }
+
+    @Test
+    void aStrayQuoteInAPipeThatEndsInTimeCostsOnlyItsOwnLine() throws IOException {
         List<String> sound = IntStream.range(0, 1000).mapToObj(row -> "t" + row).toList();
         String rows = sound.stream().map(track -> "e,u,@," + track + "\n").collect(Collectors.joining());
 
@@ -68,7 +78,6 @@ class PausedPipeTest implements Arrivals {
     }
 
     @Test
-    @KnownBug(ids = "R6", shownBy = "the rows of one long cell")
     void norIsALongerCellReadAsRows() throws IOException {
         String rows = "e,u,@,\"title\n" + "e,other,@,forged\n".repeat(200) + "end\"\n";
 
