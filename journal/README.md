@@ -25,6 +25,7 @@ bug of the last round of testing: who found it, its cause, the fix and the test.
 | | [access.md](access.md) | Tokens for one label, enforced where reads get their counts and names |
 | Ingest | [client.md](client.md) | Hashing in the producer, batching without a fixed delay, and finding a silent leader |
 | | [client-runs.md](client-runs.md) | Encoding each event once, what that gave, and going on beside a stuck shard |
+| | [connector-commits.md](connector-commits.md) | One owner for the offsets that the Kafka connector commits |
 | | [event-parsing.md](event-parsing.md) | Why JSON and CSV have parsers of their own |
 | | [rpc.md](rpc.md) | Selector threads against virtual threads, dead peers, and certificates |
 | Ledgers | [ledger.md](ledger.md) | One kind of log entry, pacing, splits, and the rows' way to the counters |

@@ -14,11 +14,11 @@ that sends the first sends the second. One that refuses the lines so far must al
 **Tried.** Reading a pipe exactly as a file, with a warning, ends the forging. It brings back the bug as it was found: 1 of 201 good rows was counted.
 It was tried a second time, with the same result. Stray quotes are common, and long forged cells with a pause inside are not.
 
-**Fix.** The quote is stray only once over 4 KiB follow it, four times what any value may have. A shorter cell is read rightly however long its writer pauses, and after 5 s `send` names the line that it waits for.
-`--one-line-rows` says that no cell holds a line end, and a stray quote then costs only its line, at once.
+**The second fix.** The quote was stray only once over 4 KiB followed it. A longer cell with forged rows still counted, if its writer paused inside it for 5 s.
 
-**What is left.** A cell of over 4 KiB with forged rows, whose writer pauses inside it. `PausedPipeTest.norIsALongerCellReadAsRows` is expected to fail.
+**Fix.** The reader no longer guesses. It names the line after 5 s, and fails after 30 s if a line behind the quote looks like a row. So no forged row counts, and no sound one turns `late` unseen.
+`--one-line-rows` says that no cell holds a line end, and a stray quote then costs only its line, at once. A pause in the middle of a line is now timed too; it had no limit.
 
-**Cost.** Without the option, about a hundred rows wait behind a stray quote until more come. At SIGTERM they are in no total, as is all input that was not read.
+**Cost.** Without the option, one stray quote ends a live `send`, and its input must be sent again from that line.
 
-**Tests.** `PausedPipeTest`, and `OpenPipeTest.aStrayQuoteCostsOnlyItsLineWhereRowsAreSaidToBeLines`.
+**Tests.** `PausedPipeTest`, and `OpenPipeTest.aStrayQuoteCostsOnlyItsLineWhereRowsAreSaidToBeLines`. The test that demanded the guess after 4 KiB now demands the failure.
