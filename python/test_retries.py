@@ -89,6 +89,14 @@ class Retries(unittest.TestCase):
         self.assertEqual(self.bodies[0][0], b'{"user":42,"playlist":null,"seen":null}')
         self.assertEqual([type(event["user"]) for event in sent[2:]], [int] * len(whole) + [dict] * len(odd))
 
+    def test_nested_fields_are_kept_beside_gaps_and_circles(self) -> None:
+        context: dict[str, object] = {"country": "NO", "gains": [float("nan")]}
+        context["itself"] = context
+
+        self.client((200, results("counted"))).send([{"context": context}])
+
+        self.assertEqual(self.bodies, [[b'{"context":{"country":"NO","gains":[null],"itself":{}}}']])
+
     def test_a_batch_that_a_proxy_finds_too_large_is_divided(self) -> None:
         client = self.client((413, {}), *[(200, results("counted"))] * 3, patience=0)
 

@@ -8,8 +8,10 @@
 
 **Twins.** `pandas.NA`, a duration, an array, bytes or a NumPy integer in any field raised `TypeError` for the whole call. `NaT` was sent as the text `NaT`. One gap in a column of integer ids makes floats of them all, and each was refused.
 
-**Fix.** The cluster reads only text and integers at the top of an event, so `_events.py` maps each value by itself. A gap is null, a whole number of any type is an integer, and anything else is an object that names its type. The cluster refuses that only in a field that it needs.
+**Fix.** The cluster reads only text and integers, so `_events.py` maps each value, nested ones too. A gap is null, a whole number of any type is an integer, and anything else is an empty object. The cluster refuses that only in a field that it needs.
 Floats from 2^53 on are not taken for integers, since two ids may have become one.
+
+A first version emptied nested values, though a key field with a dot in its name reaches into them.
 
 **Cost.** A Python call for each value, where the encoder ran in C; the time was not measured. A needed field of an unknown type gives `invalid`, where it raised.
 

@@ -10,15 +10,16 @@ from uuid import UUID
 # From here on a float stands for several whole numbers.
 _FIRST_INEXACT_FLOAT = 2**53
 _MOST_DIGITS = 1024
+# The cluster refuses an event that is nested more than 64 deep.
+_MOST_DEPTH = 60
 _ENCODER = json.JSONEncoder(separators=(",", ":"), allow_nan=False)
 
 
 def to_line(event: Mapping[str, object]) -> bytes:
-    fields = {name: _to_json(value) for name, value in dict(event).items() if isinstance(name, str)}
-    return _ENCODER.encode(fields).encode()
+    return _ENCODER.encode(_to_json(dict(event), ())).encode()
 
 
-def _to_json(value: object) -> object:
+def _to_json(value: object, ids_of_parents: tuple[int, ...]) -> object:
     """The cluster reads only text and integers. Any other value becomes one that it refuses if it needs that field."""
     if value is None or isinstance(value, (str, int)):
         return value
@@ -35,4 +36,10 @@ def _to_json(value: object) -> object:
         return int(value)
     if isinstance(value, Decimal) and value.is_finite() and value.adjusted() < _MOST_DIGITS and value == int(value):
         return int(value)
-    return {"type": type(value).__name__}
+    if len(ids_of_parents) < _MOST_DEPTH and id(value) not in ids_of_parents:
+        path = (*ids_of_parents, id(value))
+        if isinstance(value, Mapping):
+            return {str(name): _to_json(inner, path) for name, inner in value.items()}
+        if isinstance(value, (list, tuple)):
+            return [_to_json(inner, path) for inner in value]
+    return {}
