@@ -271,7 +271,8 @@ class ConnectorIT {
         create("lasting", 1);
         Files.write(work.resolve("login"), List.of("metadata.max.age.ms=500"), StandardOpenOption.APPEND);
         try (Drill three = new Drill(Files.createDirectory(work.resolve("three")), 3, EXACT, EVE)) {
-            three.publishUntil(EVE.plusSeconds(60));
+            three.setClock(EVE.plusSeconds(60));
+            three.cluster.awaitPublished(EVE);
             String given = " --dir three/cluster --url " + three.node("n1").url();
             try (Cli.Run connector = launch(sendCommand("lasting", "--json") + given);
                     Cli.Run export = launch("export --follow --out releases" + given)) {
