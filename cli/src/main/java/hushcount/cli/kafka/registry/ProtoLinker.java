@@ -21,8 +21,6 @@ final class ProtoLinker {
             throws DescriptorValidationException {
         List<FieldDescriptorProto.Builder> fields =
                 declaredIn(file.getMessageTypeBuilderList()).toList();
-        file.clearExtension().clearService();
-        withNested(file.getMessageTypeBuilderList()).forEach(DescriptorProto.Builder::clearExtension);
         fields.forEach(ProtoLinker::loosen);
 
         // An unknown enum passes for a message, which may have no default. Only linking tells which are unknown.
@@ -44,7 +42,7 @@ final class ProtoLinker {
             field.setLabel(FieldDescriptorProto.Label.LABEL_OPTIONAL);
         }
         if (field.getType() == FieldDescriptorProto.Type.TYPE_ENUM) {
-            // The linker goes by the type's name then. A parser takes packed values whatever the options say.
+            // Else an unknown one would get made-up values. A parser takes packed ones whatever the options say.
             field.clearType().clearOptions();
         }
     }
@@ -55,12 +53,9 @@ final class ProtoLinker {
     }
 
     private static Stream<FieldDescriptorProto.Builder> declaredIn(List<DescriptorProto.Builder> types) {
-        return withNested(types).flatMap(type -> type.getFieldBuilderList().stream());
-    }
-
-    private static Stream<DescriptorProto.Builder> withNested(List<DescriptorProto.Builder> types) {
         return types.stream()
-                .flatMap(type -> Stream.concat(Stream.of(type), withNested(type.getNestedTypeBuilderList())));
+                .flatMap(type -> Stream.concat(
+                        type.getFieldBuilderList().stream(), declaredIn(type.getNestedTypeBuilderList())));
     }
 
     /** In the order of {@link #declaredIn}. */

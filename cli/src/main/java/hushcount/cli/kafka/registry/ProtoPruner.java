@@ -38,6 +38,12 @@ final class ProtoPruner {
         if (!nameless && isWellKnown(type.getFile())) {
             return message;
         }
+        // Also if the message leaves the field out, as it does an enum's first value.
+        for (FieldDescriptor field : type.getFields()) {
+            if (lacksType(field) && !wanted.named(field.getName()).isNothing()) {
+                throw new RegistryRecords.NoSchema("the registry lacks the type of its field " + field.getName());
+            }
+        }
         ByteString.Output pruned = ByteString.newOutput();
         CodedOutputStream out = CodedOutputStream.newInstance(pruned, 0);
         CodedInputStream in = message.newCodedInput();
@@ -47,8 +53,6 @@ final class ProtoPruner {
             Wanted inside = field == null || nameless ? wanted : wanted.named(field.getName());
             if (field == null || inside.isNothing()) {
                 skip(in, tag);
-            } else if (lacksType(field)) {
-                throw new RegistryRecords.NoSchema("the registry lacks the type of its field " + field.getName());
             } else if (!fits(field, tag)) {
                 throw new IOException(field.getName() + " is of another type");
             } else if (!isDelimited(field)) {

@@ -184,12 +184,19 @@ class RegistryRecordsTest {
     }
 
     @Test
-    void aWantedFieldWhoseTypeTheRegistryLacksDoesNotMakeItsRecordInvalid() {
-        int schema = proto3("message Play { absent.Region region = 1; }");
+    void aWantedFieldWhoseTypeTheRegistryLacksIsNeitherGuessedAtNorInvalid() throws IOException {
+        int descriptor = base64(TextFormat.parse("""
+                syntax: 'proto3' message_type { name: 'Play'
+                  field { name: 'region' number: 1 type: TYPE_ENUM type_name: '.absent.Region' } }
+                """, FileDescriptorProto.class));
 
-        assertThatIOException()
-                .isThrownBy(() -> read(schema, FIRST_TYPE.concat(number(1, 1)), "region"))
-                .isInstanceOf(RegistryRecords.NoSchema.class);
+        for (int schema : List.of(descriptor, proto3("message Play { absent.Region region = 1; }"))) {
+            for (ByteString play : List.of(FIRST_TYPE, FIRST_TYPE.concat(number(1, 1)))) {
+                assertThatIOException()
+                        .isThrownBy(() -> read(schema, play, "region"))
+                        .isInstanceOf(RegistryRecords.NoSchema.class);
+            }
+        }
     }
 
     @Test
