@@ -314,6 +314,7 @@ paths:
     post:
       summary: Replace the catalogue (role operator)
       parameters:
+        - $ref: "#/components/parameters/ticket"
         - {name: field, in: query, description: The key field that it describes. By default the first., schema: {type: string}}
         - {name: split_artist, in: query, description: "What stands between several artists in one cell, or empty text for nothing. The other columns have such a parameter too.", schema: {type: string, default: "; "}}
         - {name: date_format, in: query, description: "For release dates that do not start with their year, such as M/d/yyyy.", schema: {type: string}}
@@ -334,6 +335,8 @@ paths:
   /v1/catalogue/remove:
     post:
       summary: Remove the catalogue (role operator)
+      parameters:
+        - $ref: "#/components/parameters/ticket"
       responses:
         "200": {$ref: "#/components/responses/Catalogue"}
         default: {$ref: "#/components/responses/Problem"}
@@ -382,6 +385,14 @@ paths:
           description: Exact totals, which are not private.
           content: {application/json: {schema: {$ref: "#/components/schemas/Verdicts"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/ticket:
+    get:
+      summary: A ticket for one order (role operator)
+      responses:
+        "200":
+          description: Null until an upgrade from 4.0.0 is finalized.
+          content: {application/json: {schema: {type: object, required: [ticket], properties: {ticket: {type: [string, "null"]}}}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/admin/{action}:
     post:
       summary: Change or inspect the cluster (role operator)
@@ -393,6 +404,7 @@ paths:
           schema:
             enum: [clock, add-node, drain, retire-certificates, retire-join-secrets, show-upgrade, finalize-upgrade, begin-maintenance, end-maintenance, show-maintenance, show-trouble, give-up, give-up-days, list-removed-nodes, declare-lost, declare-moved, skip-store-check, claim, begin, abandon-day, create-token, revoke-token, list-tokens, apply-config, show-config, audit-log]
           example: clock
+        - $ref: "#/components/parameters/ticket"
       requestBody:
         content:
           application/json:
@@ -524,6 +536,7 @@ components:
   securitySchemes:
     token: {type: http, scheme: bearer}
   parameters:
+    ticket: {name: Hushcount-Ticket, in: header, description: "From /v1/ticket. With it the order acts at most once, and gets 412 if it is overtaken or late.", schema: {type: string}}
     minute: {name: minute, in: query, description: "A minute's start, or latest.", schema: {type: string, default: latest}, example: "2026-03-06T05:00:00Z"}
     since: {name: since, in: query, description: Adds the change since this earlier minute., schema: {$ref: "#/components/schemas/Since"}, example: "2026-03-06T04:00:00Z"}
     zone: {name: zone, in: query, schema: {$ref: "#/components/schemas/Zone"}, example: UTC}

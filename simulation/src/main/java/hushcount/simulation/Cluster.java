@@ -1,8 +1,10 @@
 package hushcount.simulation;
 
 import hushcount.server.admin.AdminRequest;
+import hushcount.server.admin.ControllerClient;
 import hushcount.server.admin.Refusal;
 import hushcount.server.admin.Status;
+import hushcount.server.admin.Ticket;
 import hushcount.server.control.orders.DeadNodes;
 import hushcount.server.identity.Genesis;
 import hushcount.server.identity.NodeAddress;
@@ -19,6 +21,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -92,7 +95,13 @@ final class Cluster {
 
     /** Throws {@link Refusal}. */
     JsonNode orderOnce(AdminRequest request) {
-        return any().ask(api -> api.services().link.admin("operator", request).get());
+        return any().ask(api -> give(api.services().link, request).get());
+    }
+
+    static CompletableFuture<JsonNode> give(ControllerClient controller, AdminRequest request) {
+        return request.subject().isEmpty()
+                ? controller.admin("operator", request, null)
+                : controller.freshView().thenCompose(view -> controller.admin("operator", request, Ticket.at(view, 0)));
     }
 
     /** Tries again after each refusal. If they do not end, the run does. */

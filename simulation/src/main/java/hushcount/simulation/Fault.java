@@ -334,9 +334,7 @@ public enum Fault {
             cluster.order(
                     new AdminRequest.ApplyConfig(SettingsToml.parse(SettingsToml.format(cluster.genesis.settings()))));
             cluster.any()
-                    .tryAsk(api -> api.services()
-                            .link
-                            .admin("operator", new AdminRequest.RevokeToken(name))
+                    .tryAsk(api -> Cluster.give(api.services().link, new AdminRequest.RevokeToken(name))
                             .get());
             cluster.order(new AdminRequest.AuditLog());
             cluster.any()

@@ -111,8 +111,14 @@ public final class AdminCommand {
             name = "new-join-secret",
             header = "Write a secret for 'node --join', and retire the older ones.",
             description = "It waits until you have given the new one to the running nodes." + NEEDS_DIR)
-    void newJoinSecret(@Mixin SecretChange change) throws IOException {
-        new Membership(connection).changeSecret(change);
+    void newJoinSecret(
+            @Mixin SecretChange change,
+            @Option(
+                            names = "--resume",
+                            description = "Finish a change that was interrupted, with the secret that it wrote.")
+                    boolean resumes)
+            throws IOException {
+        new Membership(connection).changeSecret(change, resumes);
     }
 
     @Command(

@@ -95,7 +95,7 @@ final class CatalogueCommand {
 
     @Command(name = "remove", header = "Remove the catalogue.")
     void remove() throws IOException {
-        print(api().query(CatalogueUpload.PATH + "/remove", Map.of()).require());
+        print(api().order(CatalogueUpload.PATH + "/remove", Map.of()).require());
     }
 
     private Api api() throws IOException {

@@ -159,17 +159,19 @@ final class Membership {
 
     void revoke(List<String> named, SecretChange change) throws IOException {
         var _ = givenDirectory().authority();
+        SecretChange.distrustUnfinished(givenDirectory());
         drain(named, false);
-        if (Files.exists(directory().joinSecretFile())) {
-            System.out.println("Stop those nodes now, so that they do not get the new secret.");
-            SecretChange.distrustUnfinished(directory());
-            change.run(api, directory(), members);
-        }
+        System.out.println("Stop those nodes now, so that they do not get the new secret.");
+        change.run(api, directory(), members);
     }
 
-    void changeSecret(SecretChange change) throws IOException {
+    void changeSecret(SecretChange change, boolean resumes) throws IOException {
         askCluster();
-        change.run(api, directory(), members);
+        if (resumes) {
+            change.resume(api, directory());
+        } else {
+            change.run(api, directory(), members);
+        }
     }
 
     private String idOf(String name) {

@@ -34,26 +34,35 @@ final class SecretChange {
     boolean now;
 
     void run(Api api, ClusterDirectory directory, List<NodeAddress> members) throws IOException {
-        // Repeating the command must go on with the secret that the operator has begun to hand out.
-        Path unfinished = directory.admin().resolve(UNFINISHED);
-        boolean isFirst = !Files.exists(directory.joinSecretFile());
-        if (isFirst || !Files.exists(unfinished)) {
-            write(directory, members);
-            PrivateFiles.write(unfinished, "");
+        if (distrustUnfinished(directory)) {
+            System.out.println("An earlier change was not finished. Its secret is replaced too.");
         }
-        System.out.printf(
-                "Give %s to every node that runs with --join. No restart is needed.%n", directory.joinSecretFile());
-        retire(api, JoinSecret.read(directory.joinSecretFile()).authority().validFrom());
-        Files.delete(unfinished);
-        if (!isFirst) {
-            System.out.println(
-                    "The older secrets are refused from now on. 'hushcount admin audit' shows who has joined with them.");
-        }
+        write(directory, members);
+        PrivateFiles.write(directory.admin().resolve(UNFINISHED), "");
+        resume(api, directory);
     }
 
-    /** Makes the next run start over, since a node that is revoked now may have been given the unfinished secret. */
-    static void distrustUnfinished(ClusterDirectory directory) throws IOException {
-        Files.deleteIfExists(directory.admin().resolve(UNFINISHED));
+    /** Goes on with the secret that the operator has begun to hand out. */
+    void resume(Api api, ClusterDirectory directory) throws IOException {
+        Path unfinished = directory.admin().resolve(UNFINISHED);
+        if (!Files.exists(unfinished) || !Files.exists(directory.joinSecretFile())) {
+            throw new Failure(directory.admin()
+                    + " holds no secret whose change is unfinished. Leave out --resume to write a new one.");
+        }
+        // Read first, since the operator may move the file as soon as it is named.
+        Instant validFrom =
+                JoinSecret.read(directory.joinSecretFile()).authority().validFrom();
+        System.out.printf(
+                "Give %s to every node that runs with --join. No restart is needed.%n", directory.joinSecretFile());
+        retire(api, validFrom);
+        Files.deleteIfExists(unfinished);
+        System.out.println(
+                "The older secrets are refused from now on. 'hushcount admin audit' shows who has joined with them.");
+    }
+
+    /** Keeps an unfinished change from being resumed, since its secret may have got out. Returns whether there was one. */
+    static boolean distrustUnfinished(ClusterDirectory directory) throws IOException {
+        return Files.deleteIfExists(directory.admin().resolve(UNFINISHED));
     }
 
     private static void write(ClusterDirectory directory, List<NodeAddress> members) throws IOException {
@@ -73,7 +82,7 @@ final class SecretChange {
         String told = "";
         while (true) {
             Api.Response answer =
-                    api.query("/v1/admin/retire-join-secrets", new AdminRequest.RetireJoinSecrets(before, now));
+                    api.order("/v1/admin/retire-join-secrets", new AdminRequest.RetireJoinSecrets(before, now));
             if (answer.status() != 409) {
                 answer.require();
                 return;
@@ -82,7 +91,7 @@ final class SecretChange {
             if (deadline.passed()) {
                 throw new Failure(
                         obstacle
-                                + " The older secrets still work. Run 'hushcount admin new-join-secret' to go on with the same new one.");
+                                + " The older secrets still work. Run 'hushcount admin new-join-secret --resume' to go on with the same new one.");
             }
             if (!obstacle.equals(told)) {
                 System.out.println(obstacle);

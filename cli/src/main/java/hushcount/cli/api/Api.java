@@ -6,6 +6,7 @@ import hushcount.formats.Json;
 import hushcount.rpc.TrustedCertificates;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.admin.Status;
+import hushcount.server.admin.Ticket;
 import hushcount.server.http.OtherNodes;
 import hushcount.wire.NodeUrls;
 import java.io.BufferedReader;
@@ -224,12 +225,42 @@ public final class Api {
         return status == 429 || status == 502 || status == 503 || status == 504;
     }
 
-    /** Carries out an operator's request, waiting out a failover: the controller makes repeats harmless. */
+    /** Carries out an operator's request, waiting out a failover. */
     public JsonNode admin(AdminRequest request) {
         JsonNode body = Json.MAPPER.valueToTree(request);
         String path = "/v1/admin/" + body.required("action").asString();
-        return whole(patiently(path, posting(JSON, Json.write(body)), ADMIN_PATIENCE))
-                .require();
+        return request.subject().isPresent()
+                ? order(path, body).require()
+                : whole(patiently(path, posting(JSON, Json.write(body)), ADMIN_PATIENCE))
+                        .require();
+    }
+
+    /** Posts a change with a {@link Ticket}, so that the tries which are given up on the way change nothing when they arrive. */
+    public Response order(String path, Object json) {
+        return withTicket(path, posting(JSON, Json.write(json)));
+    }
+
+    /** The same for a file. */
+    public JsonNode order(String path, Path file, Map<String, String> headers) throws IOException {
+        HttpRequest.Builder request = uploading(file);
+        headers.forEach(request::header);
+        return withTicket(path, request).require();
+    }
+
+    private Response withTicket(String path, HttpRequest.Builder request) {
+        Deadline deadline = Deadline.after(ADMIN_PATIENCE);
+        while (true) {
+            Response drawn = whole(patiently(Ticket.PATH, request(), ADMIN_PATIENCE));
+            // Release 4 lacks the route, and the others give no ticket while it may run.
+            if (drawn.status() != 404 && drawn.require().hasNonNull("ticket")) {
+                request.setHeader(Ticket.HEADER, drawn.json().required("ticket").asString());
+            }
+            Response answer = whole(patiently(path, request, ADMIN_PATIENCE));
+            if (answer.status() != Ticket.STALE || deadline.passed()) {
+                return answer;
+            }
+            Deadline.sleep(RETRY_PAUSE);
+        }
     }
 
     /** One step of a sign-on, at any node. */

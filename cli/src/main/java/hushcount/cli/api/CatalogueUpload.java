@@ -22,7 +22,7 @@ public final class CatalogueUpload {
         }
         try (InputStream in = Files.newInputStream(file)) {
             String encoding = Arrays.equals(in.readNBytes(GZIP.length), GZIP) ? "gzip" : "identity";
-            JsonNode stored = operator.upload(Api.withQuery(PATH, query), file, Map.of("Content-Encoding", encoding));
+            JsonNode stored = operator.order(Api.withQuery(PATH, query), file, Map.of("Content-Encoding", encoding));
             stored.path("warnings").forEach(warning -> System.err.println(warning.asString()));
             return stored;
         }

@@ -49,9 +49,13 @@ class JoinIT {
             drill.awaitStatus("the fifth node", status -> status.nodes().size() == 5);
             drill.playUntilSettled(5);
 
+            Files.delete(newest);
             drill.run("admin", "revoke", "n5", "--wait", "1s").failsWith("still use an older join secret: n4.");
+            String unfinished = Files.readString(newest);
+            drill.run("admin", "new-join-secret", "--wait", "1s").failsWith("--resume");
+            assertThat(newest).content().as("only --resume keeps a secret").isNotEqualTo(unfinished);
             Files.copy(newest, mounted, StandardCopyOption.REPLACE_EXISTING);
-            assertThat(drill.run("admin", "new-join-secret").ok()).contains("refused from now on");
+            assertThat(drill.run("admin", "new-join-secret", "--resume").ok()).contains("refused from now on");
             assertThat(mounted).hasSameBinaryContentAs(newest);
             start("stranger", old, port + 20).finish().failsWith("has retired this join secret");
             drill.playUntilSettled(4);

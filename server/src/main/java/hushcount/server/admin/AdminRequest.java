@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.List;
+import java.util.Optional;
 
 /** An operator's request. {@code POST /v1/admin/ACTION} takes the record's fields as its body. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "action")
@@ -42,6 +43,35 @@ import java.util.List;
     @JsonSubTypes.Type(name = "audit-log", value = AdminRequest.AuditLog.class)
 })
 public sealed interface AdminRequest {
+    /**
+     * What the order is about: it is void once a later one with the same subject has been decided. Empty for reads, and for the test
+     * clock, which only moves forward.
+     */
+    default Optional<String> subject() {
+        return switch (this) {
+            case CreateToken(Token token) -> Optional.of("token " + token.name());
+            case RevokeToken(String name) -> Optional.of("token " + name);
+            case ApplyConfig _ -> Optional.of("settings");
+            case AddNode(NodeAddress node) -> Optional.of("node " + node.id());
+            case Drain(String node) -> Optional.of("node " + node);
+            case GiveUp(String node) -> Optional.of("node " + node);
+            case RetireCertificates(String node, Instant _) -> Optional.of("node " + node);
+            case RetireJoinSecrets _ -> Optional.of("join secrets");
+            case FinalizeUpgrade _ -> Optional.of("upgrade");
+            case BeginMaintenance _, EndMaintenance _ -> Optional.of("maintenance");
+            case GiveUpDays _, DeclareLost _, DeclareMoved _, SkipStoreCheck _, Claim _, Begin _, AbandonDay _ ->
+                Optional.of("recovery");
+            case SetClock _,
+                    ShowUpgrade _,
+                    ShowMaintenance _,
+                    ShowTrouble _,
+                    ListRemovedNodes _,
+                    ListTokens _,
+                    ShowConfig _,
+                    AuditLog _ -> Optional.empty();
+        };
+    }
+
     record SetClock(Instant now) implements AdminRequest {}
 
     record AddNode(NodeAddress node) implements AdminRequest {}

@@ -2,6 +2,7 @@ package hushcount.server.admin;
 
 import hushcount.server.view.View;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** Questions that only the controller's leader can answer. Futures fail within a few seconds if there is none. */
@@ -18,5 +19,5 @@ public interface ControllerClient {
      *
      * @param operator the name of the caller's token, for the audit log
      */
-    CompletableFuture<JsonNode> admin(String operator, AdminRequest request);
+    CompletableFuture<JsonNode> admin(String operator, AdminRequest request, @Nullable Ticket ticket);
 }

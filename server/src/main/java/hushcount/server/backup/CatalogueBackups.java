@@ -51,7 +51,7 @@ record CatalogueBackups(CatalogueStore store) {
         } catch (DateTimeParseException e) {
             throw new Refusal(404, upload.file() + " is not the name of a catalogue's file.");
         }
-        store.store(upload.caller().name(), stored, draft -> {
+        store.store(upload.caller().name(), stored, null, draft -> {
             try (OutputStream out = Files.newOutputStream(draft)) {
                 opener.open(out);
             }

@@ -1,5 +1,6 @@
 package hushcount.server.catalogue;
 
+import hushcount.server.admin.Ticket;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -23,5 +24,6 @@ public interface CatalogueStore extends LocalFiles {
      *
      * @param restoredFrom when a backup's catalogue was first stored: it replaces only an older one. Null for a new one.
      */
-    void store(String operator, @Nullable Instant restoredFrom, Draft draft) throws IOException;
+    void store(String operator, @Nullable Instant restoredFrom, @Nullable Ticket ticket, Draft draft)
+            throws IOException;
 }

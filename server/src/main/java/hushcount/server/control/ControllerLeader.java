@@ -1,7 +1,6 @@
 package hushcount.server.control;
 
 import hushcount.env.Environment;
-import hushcount.formats.Json;
 import hushcount.formats.Minutes;
 import hushcount.privacy.DayPlan;
 import hushcount.server.admin.NodeReport;
@@ -10,7 +9,9 @@ import hushcount.server.admin.Status;
 import hushcount.server.catalogue.LocalFiles;
 import hushcount.server.control.orders.Administration;
 import hushcount.server.control.orders.Maintenance;
+import hushcount.server.control.orders.OrderEnvelope;
 import hushcount.server.control.orders.Protocol.Outcome;
+import hushcount.server.control.orders.Ruling;
 import hushcount.server.control.orders.SurvivorCheck;
 import hushcount.server.control.orders.Upgrade;
 import hushcount.server.control.placement.CounterPlanner;
@@ -31,6 +32,7 @@ import hushcount.server.control.reports.Heartbeat;
 import hushcount.server.control.reports.NodeReports;
 import hushcount.server.control.reports.ReportAges;
 import hushcount.server.control.salt.SaltGuard;
+import hushcount.server.control.state.Change;
 import hushcount.server.control.state.ControllerMachine;
 import hushcount.server.control.state.ControllerState;
 import hushcount.server.control.state.ControllerState.AuditEntry;
@@ -56,7 +58,6 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tools.jackson.databind.SerializationFeature;
 
 /** One term as the controller's leader, run by one thread: it publishes minutes, freezes days, and answers operators. */
 final class ControllerLeader {
@@ -249,33 +250,38 @@ final class ControllerLeader {
     /** Carries out what the decider makes of the present state, unless it throws {@link Refusal}. */
     Outcome carryOut(String operator, Function<Administration, Administration.Decision> decider)
             throws ExecutionException, InterruptedException, TimeoutException {
+        return enact(operator, admin -> Ruling.of(admin, decider));
+    }
+
+    /** The same, if the envelope lets the order in. */
+    Outcome carryOut(String operator, OrderEnvelope envelope, Function<Administration, Administration.Decision> decider)
+            throws ExecutionException, InterruptedException, TimeoutException {
+        return enact(operator, admin -> envelope.open(admin, decider));
+    }
+
+    Outcome enact(String operator, Function<Administration, Ruling> judge)
+            throws ExecutionException, InterruptedException, TimeoutException {
         log.confirmLead();
         long now = now().orElseThrow(() -> new TimeoutException("waiting for the other nodes' clocks"));
-        Administration.Decision decision;
-        try {
-            decision = decider.apply(new Administration(
-                    state(),
-                    nodeReports,
-                    now,
-                    overdue(),
-                    (shard, survivor) -> office.survivorCheck().examine(state(), nodeReports, shard, survivor)));
-        } catch (Refusal refusal) {
-            return new Outcome(refusal.status(), Json.MAPPER.valueToTree(refusal.getMessage()));
+        Ruling ruling = judge.apply(new Administration(
+                state(),
+                nodeReports,
+                now,
+                overdue(),
+                (shard, survivor) -> office.survivorCheck().examine(state(), nodeReports, shard, survivor)));
+        if (ruling.next().version() == state().version()) {
+            return ruling.outcome();
         }
-        if (decision.next().version() != state().version()) {
-            AuditEntry entry = decision.action() == null
-                    ? null
-                    : new AuditEntry(Instant.ofEpochMilli(now), operator, decision.action());
-            log.commitOrder(decision.next(), entry);
-            if (entry != null) {
-                LOG.info("Operator {}: {}", entry.operator(), entry.action());
-            }
+        if (log.commit(Change.firstPart(state(), ruling.next()))) {
+            return enact(operator, judge);
         }
-        return new Outcome(
-                200,
-                Json.MAPPER
-                        .writer(SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS)
-                        .valueToTree(decision.answer()));
+        AuditEntry entry =
+                ruling.action() == null ? null : new AuditEntry(Instant.ofEpochMilli(now), operator, ruling.action());
+        log.commitOrder(ruling.next(), entry);
+        if (entry != null) {
+            LOG.info("Operator {}: {}", entry.operator(), entry.action());
+        }
+        return ruling.outcome();
     }
 
     StoreCheck storeCheck() {
@@ -299,7 +305,7 @@ final class ControllerLeader {
         return plan;
     }
 
-    private ControllerState state() {
+    ControllerState state() {
         return log.state();
     }
 

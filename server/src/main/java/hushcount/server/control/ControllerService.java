@@ -12,6 +12,7 @@ import hushcount.server.control.link.RosterKeeper;
 import hushcount.server.control.link.RosterOffers;
 import hushcount.server.control.orders.Administration;
 import hushcount.server.control.orders.Auditing;
+import hushcount.server.control.orders.OrderEnvelope;
 import hushcount.server.control.orders.Protocol;
 import hushcount.server.control.orders.Protocol.Order;
 import hushcount.server.control.orders.StoreOrders;
@@ -132,7 +133,7 @@ public final class ControllerService implements AutoCloseable {
         copies = new CopiedFolders(peers, raft);
         offers = new RosterOffers(env, rosters, founding.genesis());
         saltKeeper = new SaltKeeper(env);
-        joins = new JoinDesk(peers, founding, (operator, decider) -> ask(leader -> leader.carryOut(operator, decider)));
+        joins = new JoinDesk(peers, founding, (operator, judge) -> ask(leader -> leader.enact(operator, judge)));
         this.worker = new Worker(env, "controller", Urgency.RELEASE, this::step);
         peers.register(PeerMethod.REPORT, this::hear);
         peers.register(PeerMethod.WATCH_VIEW, this::watch);
@@ -263,13 +264,26 @@ public final class ControllerService implements AutoCloseable {
 
     private CompletableFuture<byte[]> carryOut(Order order) {
         if (order.request() instanceof AdminRequest.RetireJoinSecrets retirement) {
-            return joins.retire(order.operator(), retirement, rosters.current().nodes());
+            return joins.retire(
+                    order.operator(),
+                    OrderEnvelope.of(order),
+                    retirement,
+                    rosters.current().nodes());
         }
         return ask(leader -> carryOut(leader, order))
-                .thenCompose(answer -> order.request() instanceof AdminRequest.DeclareMoved
-                                && Json.read(answer, Protocol.Outcome.class).status() == 200
+                .thenCompose(answer -> vouchesForCopies(order, answer)
                         ? copies.adoptOn(rosters.current().nodes()).thenApply(_ -> answer)
                         : CompletableFuture.completedFuture(answer));
+    }
+
+    /** A repeat finishes what a leader that died has left undone, but does not answer a later doubt. */
+    private boolean vouchesForCopies(Order order, byte[] answer) {
+        ControllerState state = machine.state();
+        return order.request() instanceof AdminRequest.DeclareMoved
+                && Json.read(answer, Protocol.Outcome.class).status() == 200
+                && state != null
+                && !state.progress().copied()
+                && (order.ticket() == null || !OrderEnvelope.of(order).hasExpiredIn(state));
     }
 
     private Protocol.Outcome carryOut(ControllerLeader leader, Order order)
@@ -279,7 +293,8 @@ public final class ControllerService implements AutoCloseable {
             leader.prepareToMoveClock();
         }
         boolean skips = order.request() instanceof AdminRequest.SkipStoreCheck;
-        Protocol.Outcome outcome = leader.carryOut(order.operator(), admin -> {
+        long before = leader.state().version();
+        Protocol.Outcome outcome = leader.carryOut(order.operator(), OrderEnvelope.of(order), admin -> {
             if (skips && leader.storeCheck().waitsBecause().isEmpty()) {
                 throw new Refusal(409, "No release waits for the object store.");
             }
@@ -294,7 +309,8 @@ public final class ControllerService implements AutoCloseable {
                     ? new Administration.Decision(decision.next(), null, Trouble.of(Trouble.Kind.AWAITS_STORE))
                     : decision;
         });
-        if (skips && outcome.status() == 200) {
+        boolean isRepeat = leader.state().version() == before;
+        if (skips && outcome.status() == 200 && !isRepeat) {
             leader.storeCheck().skip();
         }
         return outcome;
@@ -313,7 +329,8 @@ public final class ControllerService implements AutoCloseable {
     }
 
     private CompletableFuture<byte[]> store(Protocol.NewCatalogue order) {
-        return ask(leader -> leader.carryOut(order.operator(), admin -> Auditing.rationed(admin, admin.store(order))));
+        return ask(leader -> leader.carryOut(
+                order.operator(), OrderEnvelope.of(order), admin -> Auditing.rationed(admin, admin.store(order))));
     }
 
     private CompletableFuture<byte[]> audit(ControllerState.AuditEntry entry) {

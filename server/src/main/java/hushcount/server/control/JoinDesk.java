@@ -4,7 +4,9 @@ import hushcount.formats.Json;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.control.orders.Administration;
 import hushcount.server.control.orders.Joins;
+import hushcount.server.control.orders.OrderEnvelope;
 import hushcount.server.control.orders.Protocol;
+import hushcount.server.control.orders.Ruling;
 import hushcount.server.identity.NodeAddress;
 import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
@@ -22,7 +24,7 @@ final class JoinDesk {
     private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
     interface Leader {
-        CompletableFuture<byte[]> carryOut(String operator, Function<Administration, Administration.Decision> decider);
+        CompletableFuture<byte[]> enact(String operator, Function<Administration, Ruling> judge);
     }
 
     private final Peers peers;
@@ -38,11 +40,12 @@ final class JoinDesk {
                 return CompletableFuture.failedFuture(new IOException("joining takes the cluster's join secret"));
             }
             Joins.Request request = Json.read(bytes, Joins.Request.class);
-            return leader.carryOut("join secret", admin -> new Joins(admin).admit(request));
+            return leader.enact("join secret", admin -> Ruling.of(admin, _ -> new Joins(admin).admit(request)));
         });
     }
 
-    CompletableFuture<byte[]> retire(String operator, AdminRequest.RetireJoinSecrets order, List<NodeAddress> nodes) {
+    CompletableFuture<byte[]> retire(
+            String operator, OrderEnvelope envelope, AdminRequest.RetireJoinSecrets order, List<NodeAddress> nodes) {
         Map<String, Instant> inUse = new ConcurrentHashMap<>();
         CompletableFuture<?>[] asked = nodes.stream()
                 .filter(_ -> !order.evenInUse())
@@ -52,10 +55,12 @@ final class JoinDesk {
                         .exceptionally(_ -> null))
                 .toArray(CompletableFuture<?>[]::new);
         return CompletableFuture.allOf(asked)
-                .thenCompose(_ -> leader.carryOut(operator, admin -> {
-                    founding.admit(order, admin.state().progress());
-                    new Joins(admin).requireNoneInUseBefore(order.before(), inUse);
-                    return admin.decide(order);
-                }));
+                .thenCompose(_ -> leader.enact(
+                        operator,
+                        admin -> envelope.open(admin, _ -> {
+                            founding.admit(order, admin.state().progress());
+                            new Joins(admin).requireNoneInUseBefore(order.before(), inUse);
+                            return admin.decide(order);
+                        })));
     }
 }

@@ -2,6 +2,7 @@ package hushcount.server.http;
 
 import hushcount.privacy.Parameters;
 import hushcount.server.admin.Refusal;
+import hushcount.server.admin.Ticket;
 import hushcount.server.catalogue.Catalogue;
 import hushcount.server.catalogue.CatalogueInput;
 import hushcount.server.catalogue.CatalogueStore;
@@ -25,14 +26,20 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Stores, describes and removes the catalogue. */
-record CatalogueEndpoints(Releases releases, Access access, CatalogueStore store) {
+record CatalogueEndpoints(Releases releases, Access access, CatalogueStore store, TicketDesk tickets) {
     private static final int MOST_BODY_MEBIBYTES = 16 << 10;
 
     List<Route> routes() {
         return List.of(
                 Route.get("/v1/catalogue", RequestClass.READ, this::describe),
-                Route.post("/v1/catalogue", RequestClass.OPERATE, this::replace),
-                Route.post("/v1/catalogue/remove", RequestClass.OPERATE, this::remove));
+                Route.post(
+                        "/v1/catalogue",
+                        RequestClass.OPERATE,
+                        exchange -> tickets.withTicket(exchange, ticket -> replace(exchange, ticket))),
+                Route.post(
+                        "/v1/catalogue/remove",
+                        RequestClass.OPERATE,
+                        exchange -> tickets.withTicket(exchange, ticket -> remove(exchange, ticket))));
     }
 
     private void describe(Exchange exchange) {
@@ -54,7 +61,7 @@ record CatalogueEndpoints(Releases releases, Access access, CatalogueStore store
         return answer;
     }
 
-    private void replace(Exchange exchange) throws IOException, InterruptedException {
+    private void replace(Exchange exchange, @Nullable Ticket ticket) throws IOException, InterruptedException {
         List<Day> days = releases.freshView().schedule().days();
         if (days.isEmpty()) {
             throw new Refusal(503, "The cluster is still starting. Try again.");
@@ -78,7 +85,7 @@ record CatalogueEndpoints(Releases releases, Access access, CatalogueStore store
         CatalogueInput input = new CatalogueInput(field, details, query.fields(), separators, dateFormat, keepsSpaces);
         List<String> warnings = new ArrayList<>();
         InputStream body = exchange.body(MOST_BODY_MEBIBYTES, 0);
-        store.store(exchange.bearer().name(), null, file -> {
+        store.store(exchange.bearer().name(), null, ticket, file -> {
             try (CatalogueWriter writer = new CatalogueWriter(file, field, store::requireRoom)) {
                 warnings.addAll(input.copy(body, writer));
                 View view = releases.freshView();
@@ -106,8 +113,8 @@ record CatalogueEndpoints(Releases releases, Access access, CatalogueStore store
                                 "This node has no copy yet of the catalogue that is to be replaced. Try again. If no node has one, remove it first."));
     }
 
-    private void remove(Exchange exchange) throws IOException {
-        store.store(exchange.bearer().name(), null, file -> {
+    private void remove(Exchange exchange, @Nullable Ticket ticket) throws IOException {
+        store.store(exchange.bearer().name(), null, ticket, file -> {
             try (CatalogueWriter writer = new CatalogueWriter(file, "")) {
                 writer.finish();
             }

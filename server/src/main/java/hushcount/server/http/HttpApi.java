@@ -51,6 +51,7 @@ public final class HttpApi implements AutoCloseable {
 
     private final Server server;
     private final List<Route> routes;
+    private final TicketDesk tickets;
 
     /**
      * Serves from the moment it is made.
@@ -75,6 +76,7 @@ public final class HttpApi implements AutoCloseable {
         Releases releases = new Releases(Environment.SYSTEM, views, controller);
         Access access = new Access(Environment.SYSTEM, releases, counters, catalogue);
         Providers providers = new Providers();
+        tickets = new TicketDesk(views, releases);
         routes = Stream.of(
                         new IngestEndpoints(ingest).routes(),
                         new ReadEndpoints(
@@ -83,10 +85,11 @@ public final class HttpApi implements AutoCloseable {
                                         access,
                                         config.genesis().ceiling())
                                 .routes(),
-                        new ReleaseStream(views, releases, access).routes(),
+                        new ReleaseStream(releases, access).routes(),
                         new OperatorEndpoints(
                                         releases,
                                         controller,
+                                        tickets,
                                         new CapFit(Environment.SYSTEM, counters),
                                         config.genesis().ceiling(),
                                         ingest,
@@ -95,7 +98,8 @@ public final class HttpApi implements AutoCloseable {
                                         health,
                                         registry)
                                 .routes(),
-                        new CatalogueEndpoints(releases, access, catalogue).routes(),
+                        new CatalogueEndpoints(releases, access, catalogue, tickets).routes(),
+                        tickets.routes(),
                         new BackupEndpoints(backups).routes(),
                         new SignOnEndpoints(releases, providers).routes(),
                         new FileEndpoints().routes())
@@ -174,6 +178,7 @@ public final class HttpApi implements AutoCloseable {
 
     @Override
     public void close() {
+        tickets.close();
         LifeCycle.stop(server);
     }
 }

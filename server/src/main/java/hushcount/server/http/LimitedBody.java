@@ -71,6 +71,10 @@ final class LimitedBody extends InputStream {
                     : new Refusal(400, "The request broke off or is damaged: " + e.getMessage());
         }
         readingNanos += System.nanoTime() - startNanos;
+        if (count < 0) {
+            // A slow sender must not act on a token that has ended meanwhile.
+            exchange.reply().requireAccess();
+        }
         readBytes += Math.max(count, 0);
         try {
             reserveThrough(readBytes, STEP_BYTES);

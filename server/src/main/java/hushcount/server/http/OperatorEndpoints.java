@@ -8,6 +8,7 @@ import hushcount.server.admin.AdminRequest;
 import hushcount.server.admin.ControllerClient;
 import hushcount.server.admin.Refusal;
 import hushcount.server.admin.Status;
+import hushcount.server.admin.Ticket;
 import hushcount.server.catalogue.Catalogue;
 import hushcount.server.identity.Ceiling;
 import hushcount.server.identity.Grant;
@@ -71,6 +72,7 @@ final class OperatorEndpoints {
 
     private final Releases releases;
     private final ControllerClient controller;
+    private final TicketDesk tickets;
     private final CapFit capFit;
     private final @Nullable Ceiling ceiling;
     private final IngestService ingest;
@@ -82,6 +84,7 @@ final class OperatorEndpoints {
     OperatorEndpoints(
             Releases releases,
             ControllerClient controller,
+            TicketDesk tickets,
             CapFit capFit,
             @Nullable Ceiling ceiling,
             IngestService ingest,
@@ -91,6 +94,7 @@ final class OperatorEndpoints {
             PrometheusRegistry registry) {
         this.releases = releases;
         this.controller = controller;
+        this.tickets = tickets;
         this.capFit = capFit;
         this.ceiling = ceiling;
         this.ingest = ingest;
@@ -180,9 +184,17 @@ final class OperatorEndpoints {
             case AdminRequest.CreateToken(Token token) -> requireKnownNames(token.grant());
             default -> {}
         }
+        if (request.subject().isEmpty()) {
+            carryOut(exchange, request, null);
+        } else {
+            tickets.withTicket(exchange, ticket -> carryOut(exchange, request, ticket));
+        }
+    }
+
+    private void carryOut(Exchange exchange, AdminRequest request, @Nullable Ticket ticket) {
         JsonNode answer = Waiting.await(
                 Environment.SYSTEM,
-                controller.admin(exchange.bearer().name(), request),
+                controller.admin(exchange.bearer().name(), request, ticket),
                 FOR_CONTROLLER,
                 "The controller did not answer. The request may or may not have been carried out.");
         if (request instanceof AdminRequest.SetClock

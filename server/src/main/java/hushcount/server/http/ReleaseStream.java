@@ -1,16 +1,13 @@
 package hushcount.server.http;
 
-import hushcount.env.Environment;
 import hushcount.formats.Json;
 import hushcount.formats.Minutes;
 import hushcount.formats.output.RowFormat;
 import hushcount.server.admin.Refusal;
-import hushcount.server.admin.TokenExpiry;
 import hushcount.server.read.Access;
 import hushcount.server.read.Selection;
 import hushcount.server.read.release.Release;
 import hushcount.server.read.release.Releases;
-import hushcount.server.view.ClusterView;
 import hushcount.server.view.View;
 import hushcount.server.view.View.Unreadable;
 import java.io.IOException;
@@ -30,12 +27,11 @@ final class ReleaseStream {
     /** Blank lines keep idle connections open, and show when the reader has gone. */
     private static final Duration HEARTBEAT = Duration.ofSeconds(10);
 
-    private final ClusterView views;
     private final Releases releases;
     private final Access access;
 
-    ReleaseStream(ClusterView views, Releases releases, Access access) {
-        this.views = views;
+    ReleaseStream(Releases releases, Access access) {
+
         this.releases = releases;
         this.access = access;
     }
@@ -62,12 +58,7 @@ final class ReleaseStream {
         Duration patience = Duration.ZERO;
         for (int minute = Math.max(from, releases.view().firstPossibleMinute()); minute <= to; patience = HEARTBEAT) {
             View view = releases.awaitPast(minute, patience);
-            if (!exchange.bearer()
-                    .holdsAmong(
-                            view.topology().tokens(),
-                            token -> TokenExpiry.works(token, views.realTime(Environment.SYSTEM)))) {
-                throw new Refusal(401, "The token was revoked or has expired.");
-            }
+
             if (minute < view.progress().nextMinute()) {
                 write(exchange, view, minute++, selection);
             } else {

@@ -41,6 +41,7 @@ final class Reply extends OutputStream {
     private final ByteWriter held = new ByteWriter(512);
     private Turns.@Nullable Turn turn;
     private boolean isTurnShort;
+    private Runnable accessCheck = () -> {};
     private boolean broken;
     private boolean needsChunksIfLarge;
 
@@ -54,6 +55,15 @@ final class Reply extends OutputStream {
         if (testCluster) {
             header("Hushcount-Test", "true");
         }
+    }
+
+    /** Names what throws {@link Refusal} once the caller has lost access. It runs before each chunk is sent. */
+    void guardWith(Runnable check) {
+        accessCheck = check;
+    }
+
+    void requireAccess() {
+        accessCheck.run();
     }
 
     void header(String name, String value) {
@@ -160,6 +170,7 @@ final class Reply extends OutputStream {
 
     /** Sends what was written so far. */
     void push() throws IOException {
+        requireAccess();
         if (needsChunksIfLarge) {
             requireChunks();
         }

@@ -4,6 +4,7 @@ import hushcount.env.Environment;
 import hushcount.env.Urgency;
 import hushcount.formats.input.BadInputException;
 import hushcount.server.admin.Refusal;
+import hushcount.server.admin.Ticket;
 import hushcount.server.catalogue.CheckedFile;
 import hushcount.server.identity.Token;
 import hushcount.server.view.ClusterView;
@@ -44,7 +45,8 @@ final class Router extends Handler.Abstract {
     private static final Set<String> ABOUT_THIS_NODE = Set.of("/metrics", "/v1/status");
 
     /** What it takes to restore or claim a cluster. The controller chooses among the orders. */
-    private static final Set<String> FOR_CLAIMING = Set.of("/v1/admin/{action}", "/v1/backups", "/v1/backups/{file}");
+    private static final Set<String> FOR_CLAIMING =
+            Set.of(Ticket.PATH, "/v1/admin/{action}", "/v1/backups", "/v1/backups/{file}");
 
     static final String STOPPING = "This node is stopping. Ask another node.";
 
@@ -159,6 +161,9 @@ final class Router extends Handler.Abstract {
         String authorization = request.getHeaders().get(HttpHeader.AUTHORIZATION);
         boolean aboutThisNode = ABOUT_THIS_NODE.contains(route.path());
         Bearer bearer = tokens.check(authorization, lane, aboutThisNode);
+        if (!aboutThisNode) {
+            reply.guardWith(() -> tokens.checkAgain(bearer));
+        }
         Token token = bearer.token();
         if (!aboutThisNode && !FOR_CLAIMING.contains(route.path())) {
             tokens.requireClaimed();

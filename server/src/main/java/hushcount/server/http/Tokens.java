@@ -46,10 +46,11 @@ final class Tokens {
             throw new Refusal(401, "This needs the header \"Authorization: Bearer TOKEN\".");
         }
         String secret = authorization.substring(SCHEME.length()).strip();
+        boolean trustsView = aboutThisNode || views.knowsTokens();
         Bearer bearer = (aboutThisNode ? lastKnown(secret) : Optional.<Token>empty())
                 .map(known -> new Bearer(known, null))
-                .or(() -> find(releases.view(), secret).filter(_ -> aboutThisNode || views.knowsTokens()))
-                .or(() -> inNewestView(secret))
+                .or(() -> find(releases.view(), secret).filter(_ -> trustsView))
+                .or(() -> find(newestView(), secret))
                 .orElseThrow(() ->
                         new Refusal(401, "The token is not one of this cluster's, or it was revoked or has expired."));
         Token token = bearer.token();
@@ -62,6 +63,17 @@ final class Tokens {
                                     token.role().name().toLowerCase(Locale.ROOT)));
         }
         return bearer;
+    }
+
+    /** For a request that has gone on since {@link #check}. */
+    void checkAgain(Bearer bearer) {
+        if (!(views.knowsTokens() && holdsIn(releases.view(), bearer)) && !holdsIn(newestView(), bearer)) {
+            throw new Refusal(401, "The token was revoked or has expired.");
+        }
+    }
+
+    private boolean holdsIn(View view, Bearer bearer) {
+        return bearer.holdsAmong(view.topology().tokens(), this::works);
     }
 
     /** @param secret a token's own, or an ID token */
@@ -102,12 +114,12 @@ final class Tokens {
      * A token made through another node may not be in this node's view yet, and a revoked one may still be. Clients give
      * up on a 401, so only the newest view may cause one.
      */
-    private Optional<Bearer> inNewestView(String secret) {
+    private View newestView() {
         if (!secondLooks.tryAcquire()) {
             throw new Refusal(503, UNSURE);
         }
         try {
-            return find(Waiting.await(Environment.SYSTEM, controller.freshView(), FOR_FRESH_VIEW, UNSURE), secret);
+            return Waiting.await(Environment.SYSTEM, controller.freshView(), FOR_FRESH_VIEW, UNSURE);
         } finally {
             secondLooks.release();
         }

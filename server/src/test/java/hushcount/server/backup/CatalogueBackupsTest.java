@@ -3,6 +3,7 @@ package hushcount.server.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import hushcount.server.admin.Ticket;
 import hushcount.server.catalogue.CatalogueStore;
 import hushcount.server.catalogue.CheckedFile;
 import hushcount.server.control.PaperCluster;
@@ -43,7 +44,7 @@ class CatalogueBackupsTest {
         public void requireRoom(long bytes) {}
 
         @Override
-        public void store(String operator, Instant restoredFrom, Draft draft) {
+        public void store(String operator, Instant restoredFrom, Ticket ticket, Draft draft) {
             throw new UnsupportedOperationException();
         }
     });

@@ -1,5 +1,6 @@
 package hushcount.server.http;
 
+import hushcount.server.admin.Ticket;
 import hushcount.server.catalogue.CatalogueStore;
 import hushcount.server.catalogue.CheckedFile;
 import hushcount.server.view.StoredCatalogue;
@@ -36,7 +37,7 @@ final class StagedCatalogue implements CatalogueStore {
     public void requireRoom(long bytes) {}
 
     @Override
-    public void store(String operator, Instant restoredFrom, Draft draft) throws IOException {
+    public void store(String operator, Instant restoredFrom, Ticket ticket, Draft draft) throws IOException {
         Path file = Files.createTempFile(directory, "catalogue", "");
         draft.writeTo(file);
         files.put(file.toString(), CheckedFile.open(file, () -> {}));

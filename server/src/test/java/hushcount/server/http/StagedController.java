@@ -8,11 +8,14 @@ import hushcount.privacy.DaySecret;
 import hushcount.privacy.Parameters;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.admin.ControllerClient;
+import hushcount.server.admin.NodeRelease;
 import hushcount.server.admin.Status;
+import hushcount.server.admin.Ticket;
 import hushcount.server.identity.NodeAddress;
 import hushcount.server.identity.Token;
 import hushcount.server.view.Day;
 import hushcount.server.view.LedgerShard;
+import hushcount.server.view.Level;
 import hushcount.server.view.LostDays;
 import hushcount.server.view.Origin;
 import hushcount.server.view.Placement;
@@ -45,6 +48,7 @@ final class StagedController extends StagedViews implements ControllerClient {
     final List<AdminRequest> requests = new CopyOnWriteArrayList<>();
     final List<DayPlan> plans = new ArrayList<>();
     volatile StoredCatalogue catalogue;
+    volatile Ticket lastTicket;
     volatile int published = LATEST;
     volatile int firstOfSchedule = FIRST;
     volatile int firstOfOrigin = FIRST;
@@ -100,7 +104,7 @@ final class StagedController extends StagedViews implements ControllerClient {
                 version,
                 new Topology(
                         version,
-                        new Roster(1, List.of(self), here),
+                        new Roster(1, List.of(self), here).with(Level.at(NodeRelease.NEWEST.newestLevel())),
                         new Origin(firstOfOrigin, 0, List.of()),
                         List.of(new LedgerShard(1, HashRange.ALL, here, 0, 0, null)),
                         List.of(here),
@@ -154,8 +158,9 @@ final class StagedController extends StagedViews implements ControllerClient {
     }
 
     @Override
-    public CompletableFuture<JsonNode> admin(String operator, AdminRequest request) {
+    public CompletableFuture<JsonNode> admin(String operator, AdminRequest request, Ticket ticket) {
         requests.add(request);
+        lastTicket = ticket;
         return CompletableFuture.completedFuture(Json.MAPPER.createObjectNode().put("by", operator));
     }
 }

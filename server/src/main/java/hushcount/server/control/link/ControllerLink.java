@@ -9,6 +9,7 @@ import hushcount.server.admin.ControllerClient;
 import hushcount.server.admin.NodeReport;
 import hushcount.server.admin.Refusal;
 import hushcount.server.admin.Status;
+import hushcount.server.admin.Ticket;
 import hushcount.server.control.clock.AgreedTime;
 import hushcount.server.control.orders.ControllerBackup;
 import hushcount.server.control.orders.OfflineOrders;
@@ -137,8 +138,8 @@ public final class ControllerLink implements ClusterView, ControllerClient, Auto
     }
 
     @Override
-    public CompletableFuture<JsonNode> admin(String operator, AdminRequest request) {
-        return order(PeerMethod.ADMIN, new Order(operator, request));
+    public CompletableFuture<JsonNode> admin(String operator, AdminRequest request, @Nullable Ticket ticket) {
+        return order(PeerMethod.ADMIN, new Order(operator, request, ticket));
     }
 
     public CompletableFuture<JsonNode> restore(Protocol.Restoration restoration) {

@@ -2,6 +2,7 @@ package hushcount.server.control.link;
 
 import hushcount.privacy.Prices;
 import hushcount.server.admin.Refusal;
+import hushcount.server.admin.Ticket;
 import hushcount.server.catalogue.CatalogueStore;
 import hushcount.server.catalogue.CheckedFile;
 import hushcount.server.catalogue.SharedFiles;
@@ -52,7 +53,8 @@ public record SharedCatalogue(SharedFiles files, ControllerLink controller, Disk
     }
 
     @Override
-    public void store(String operator, @Nullable Instant restoredFrom, Draft draft) throws IOException {
+    public void store(String operator, @Nullable Instant restoredFrom, @Nullable Ticket ticket, Draft draft)
+            throws IOException {
         Path path = files.draft();
         try {
             draft.writeTo(path);
@@ -60,11 +62,14 @@ public record SharedCatalogue(SharedFiles files, ControllerLink controller, Disk
             String id = files.add(path);
             copyToController(id, SharedFiles.Need.READS);
             controller
-                    .store(new Protocol.NewCatalogue(operator, id, restoredFrom))
+                    .store(new Protocol.NewCatalogue(operator, id, restoredFrom, ticket))
                     .join();
             // This node must read the new one from its answer on.
             controller.freshView().join();
         } catch (CompletionException e) {
+            if (e.getCause() instanceof Refusal refusal) {
+                throw refusal;
+            }
             throw new Refusal(
                     503,
                     "The catalogue may not be stored: most of the controller's nodes must be up, with room on their disks. Send it again.");

@@ -14,6 +14,7 @@ import hushcount.server.control.release.GivenUpShards;
 import hushcount.server.control.reports.NodeReports;
 import hushcount.server.control.state.ControllerState;
 import hushcount.server.control.state.Policy;
+import hushcount.server.control.state.Revocations;
 import hushcount.server.control.state.Savepoints;
 import hushcount.server.identity.Genesis;
 import hushcount.server.identity.Grant;
@@ -43,13 +44,18 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides an operator's request. Repeating one that succeeded changes nothing more, since its answer may be lost.
+ * Decides an operator's request. Giving one again that has just succeeded changes nothing more, since its answer may be lost.
+ * {@link OrderEnvelope} keeps out the copies that come later.
  *
  * @param overdue whether the next release is being withheld
  */
 public record Administration(
         ControllerState state, NodeReports nodeReports, long nowMillis, boolean overdue, Examiner examiner) {
     private static final int MOST_TOKENS = 1000;
+
+    /** A change of the topology logs all tokens in one entry. */
+    private static final int MOST_TOKEN_BYTES = 3 << 20;
+
     private static final long LONGEST_CLOCK_STEP_MILLIS = Duration.ofDays(366).toMillis();
 
     /** Gives the published place of a shard, or throws {@link Refusal} if its history cannot go on from the survivor. */
@@ -138,13 +144,16 @@ public record Administration(
 
     public Decision restore(Protocol.ControllerRestoration order) {
         ControllerBackup backup = order.backup();
+        if (!backup.revoked().isEmpty() && new Upgrade(state, nodeReports).hasOlderRelease()) {
+            throw new Refusal(409, "Some nodes run an older release than wrote this backup. Upgrade them first.");
+        }
         ControllerState next = backup.restoreInto(state, nowMillis, order.keepOwnToken() ? order.caller() : null);
         return new Decision(
                 next,
                 "restore the settings, tokens, audit log and spent budget of " + backup.taken(),
                 new DayBackups.RestoredController(
                         backup.taken(),
-                        next.policy().revokedTokens().contains(order.caller()),
+                        new Revocations(next).contains(order.caller()),
                         next.progress().halted(),
                         backup.renamedIn(next),
                         backup.returnedIn(next),
@@ -417,12 +426,18 @@ public record Administration(
         if (tokens().anyMatch(token::clashesWith)) {
             throw new Refusal(409, "There is a token with that name or secret already.");
         }
-        if (tokens().count() >= MOST_TOKENS) {
-            throw new Refusal(409, "A cluster holds at most " + MOST_TOKENS + " tokens. Revoke one first.");
+        if (new Revocations(state).contains(token)) {
+            throw new Refusal(409, "A token with that secret was revoked. Choose a new secret.");
+        }
+        List<Token> all = plus(state.topology().tokens(), token);
+        if (all.size() > MOST_TOKENS || Json.write(all).length > MOST_TOKEN_BYTES) {
+            throw new Refusal(
+                    409,
+                    "A cluster holds at most %d tokens, of %d MiB with their scopes. Revoke one first."
+                            .formatted(MOST_TOKENS, MOST_TOKEN_BYTES >> 20));
         }
         return new Decision(
-                withTokens(plus(state.topology().tokens(), token))
-                        .with(state.policy().withoutRevoked(token)),
+                withTokens(all),
                 "create-token " + token.name() + " for role "
                         + token.role().name().toLowerCase(Locale.ROOT)
                         + (token.expires() == null ? "" : " until " + token.expires())
@@ -453,9 +468,10 @@ public record Administration(
         if (kept.stream().noneMatch(Token::operatesForEver)) {
             throw new Refusal(409, "That is the last operator token that never expires. Create another first.");
         }
-        Policy policy = state.policy()
-                .withRevoked(tokens().filter(token -> token.name().equals(name)).toList());
-        return new Decision(withTokens(kept).with(policy), "revoke-token " + name, Map.of("revoked", name));
+        ControllerState next = new Revocations(state)
+                .add(tokens().filter(token -> token.name().equals(name)).toList(), List.of());
+        return new Decision(
+                next.with(next.topology().withTokens(kept)), "revoke-token " + name, Map.of("revoked", name));
     }
 
     private Decision applyConfig(Settings given) {

@@ -9,6 +9,7 @@ import hushcount.server.control.release.Retention;
 import hushcount.server.control.state.ControllerState;
 import hushcount.server.control.state.ControllerState.AuditEntry;
 import hushcount.server.control.state.Policy;
+import hushcount.server.control.state.Revocations;
 import hushcount.server.identity.Genesis;
 import hushcount.server.identity.NodeAddress;
 import hushcount.server.identity.Token;
@@ -25,7 +26,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -35,10 +35,12 @@ import org.jspecify.annotations.Nullable;
  * backup undoes nothing, and repeating it changes nothing.
  *
  * @param originMinute where the ledgers' history began
+ * @param revokedTokens as in {@link Policy}
  * @param nodes the members; none in stored format 2
  * @param leavingNodes the members that were draining or revoked; none in stored format 2
  * @param secretHashes by day, to tell whether a day's plan is still the same
  * @param joinSecretsFrom earlier join secrets are retired; null if none is
+ * @param revoked as in {@link ControllerState}
  */
 public record ControllerBackup(
         Instant taken,
@@ -54,8 +56,13 @@ public record ControllerBackup(
         List<Spending> spending,
         List<Integer> unrecordedDays,
         Map<Integer, String> secretHashes,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Instant joinSecretsFrom) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Instant joinSecretsFrom,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> revoked) {
+    /** Releases before 5.0.0 forgot a revocation after so many more. */
+    private static final int ONCE_KEPT_REVOCATIONS = 5000;
+
     public ControllerBackup {
+        revoked = Objects.requireNonNullElse(revoked, List.of());
         nodes = Objects.requireNonNullElse(nodes, List.of());
         leavingNodes = Objects.requireNonNullElse(leavingNodes, List.of());
     }
@@ -63,10 +70,11 @@ public record ControllerBackup(
     /** @param genesis what a cluster which is created again begins with */
     static ControllerBackup of(ControllerState state, Genesis genesis, long nowMillis) {
         List<Token> tokens = state.topology().tokens();
-        Policy policy = state.policy()
-                .withRevoked(genesis.tokens().stream()
-                        .filter(token -> !tokens.contains(token))
-                        .toList());
+        List<Token> goneFirstTokens = genesis.tokens().stream()
+                .filter(token -> !tokens.contains(token))
+                .toList();
+        ControllerState revoking = new Revocations(state).add(Revocations.inForce(goneFirstTokens, tokens), List.of());
+        Policy policy = revoking.policy();
         // Stored format 1 kept no time of a change, which must still outrank the first settings.
         boolean undated = policy.settingsChanged().equals(Instant.EPOCH)
                 && !policy.settings().equals(genesis.settings());
@@ -85,7 +93,8 @@ public record ControllerBackup(
                 state.schedule().spent().entries(),
                 state.schedule().unrecordedDays(),
                 state.schedule().days().stream().collect(Collectors.toMap(Day::number, ControllerBackup::secretHash)),
-                state.topology().roster().certifiedFrom().get(AddressBook.JOIN_SECRETS));
+                state.topology().roster().certifiedFrom().get(AddressBook.JOIN_SECRETS),
+                List.copyOf(revoking.revoked()));
     }
 
     /**
@@ -100,7 +109,8 @@ public record ControllerBackup(
         if (!policy.equals(state.policy()) || !next.audit().equals(state.audit())) {
             next = next.with(policy);
         }
-        List<Token> merged = mergedTokens(state.topology().tokens(), policy.revokedTokens(), spared);
+        next = new Revocations(next).add(Revocations.inForce(revokedTokens, tokens), revoked);
+        List<Token> merged = mergedTokens(next, spared);
         if (!merged.equals(state.topology().tokens())) {
             next = next.with(state.topology().withTokens(merged));
         }
@@ -170,10 +180,8 @@ public record ControllerBackup(
         Policy old = state.policy();
         Stream<String> stillGone = Stream.concat(removedNodes.stream(), lostNodes(state.progress()))
                 .filter(node -> state.topology().roster().node(node).isEmpty());
-        Policy merged = old.withRevoked(revokedTokens)
-                .withRemoved(Stream.concat(old.removed().stream(), stillGone)
-                        .distinct()
-                        .toList());
+        Policy merged = old.withRemoved(
+                Stream.concat(old.removed().stream(), stillGone).distinct().toList());
         return settingsChanged.isAfter(old.settingsChanged()) ? merged.with(settings, settingsChanged) : merged;
     }
 
@@ -228,16 +236,18 @@ public record ControllerBackup(
                 .collect(Collectors.toMap(Token::name, token -> token.setApart().name()));
     }
 
-    private List<Token> mergedTokens(List<Token> present, List<Token> revoked, @Nullable Token spared) {
-        // A revocation holds under either name.
-        Set<Token> ended = revoked.stream().map(Token::setApart).collect(Collectors.toSet());
-        List<Token> merged = present.stream()
-                .filter(token -> token.equals(spared) || !ended.contains(token.setApart()))
+    private List<Token> mergedTokens(ControllerState state, @Nullable Token spared) {
+        Revocations ended = new Revocations(state);
+        List<Token> merged = state.topology().tokens().stream()
+                .filter(token -> token.equals(spared) || !ended.contains(token))
                 .collect(Collectors.toCollection(ArrayList::new));
-        for (Token token : tokens) {
+        long laterChanges = state.audit().stream()
+                .filter(entry -> !entry.time().isBefore(taken))
+                .count();
+        for (Token token : laterChanges < ONCE_KEPT_REVOCATIONS ? tokens : List.<Token>of()) {
             // The name of a token that is only spared comes free with the next restore.
-            boolean waits = spared != null && ended.contains(spared.setApart()) && token.clashesWith(spared);
-            if (!waits && !ended.contains(token.setApart())) {
+            boolean waits = spared != null && ended.contains(spared) && token.clashesWith(spared);
+            if (!waits && !ended.contains(token)) {
                 Stream.of(token, token.setApart())
                         .filter(named -> merged.stream().noneMatch(named::clashesWith))
                         .findFirst()

@@ -1,6 +1,8 @@
 package hushcount.server.control.orders;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import hushcount.server.admin.AdminRequest;
+import hushcount.server.admin.Ticket;
 import hushcount.server.identity.Token;
 import hushcount.server.peer.PeerMethod;
 import java.time.Instant;
@@ -12,7 +14,12 @@ import tools.jackson.databind.JsonNode;
 public final class Protocol {
     public static final byte[] NOTHING = new byte[0];
 
-    public record Order(String operator, AdminRequest request) {}
+    public record Order(
+            String operator,
+            AdminRequest request,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            Ticket ticket) {}
 
     /**
      * It is no {@link AdminRequest}, since only a node that has opened a backup may vouch for a day.
@@ -25,7 +32,12 @@ public final class Protocol {
 
     /** See {@link hushcount.server.catalogue.CatalogueStore#store}. Only a node that has shared the file may ask. */
     public record NewCatalogue(
-            String operator, String file, @Nullable Instant restoredFrom) {}
+            String operator,
+            String file,
+            @Nullable Instant restoredFrom,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            Ticket ticket) {}
 
     /** Only a node that has found these days whole in the object store may ask. */
     public record Offload(long scheduleVersion, Set<Integer> days) {}

@@ -65,6 +65,12 @@ public record Upgrade(ControllerState state, NodeReports nodeReports) {
                 : Optional.empty();
     }
 
+    boolean hasOlderRelease() {
+        return roster().nodes().stream()
+                .flatMap(node -> releaseOf(node.id()).stream())
+                .anyMatch(release -> Level.at(release.newestLevel()).admitsRelease4());
+    }
+
     UpgradeStatus describe() {
         Map<String, @Nullable NodeRelease> nodes = new TreeMap<>();
         roster().nodes()

@@ -221,8 +221,7 @@ public final class Calendar {
                 days.catalogue(),
                 days.store(),
                 days.lateness());
-        return Optional.of(new ControllerState(
-                new View(version, topology, schedule, progress), state.policy(), state.audit(), state.savepoints()));
+        return Optional.of(state.with(new View(version, topology, schedule, progress), state.policy()));
     }
 
     /** Halts the cluster if a node has found a fault in the present ledgers. Their rows are in the counts, so only a new day ends this. */

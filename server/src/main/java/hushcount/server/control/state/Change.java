@@ -1,5 +1,9 @@
 package hushcount.server.control.state;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import hushcount.formats.Json;
 import hushcount.server.control.state.ControllerState.AuditEntry;
 import java.util.List;
 import java.util.Objects;
@@ -11,18 +15,47 @@ import org.jspecify.annotations.Nullable;
  * if that is still the state, so a deposed leader's decision is void.
  *
  * @param restoredAudit entries for the audit log that came from a backup
+ * @param revoked the fingerprints that are new to {@link Revocations}; only from level 5 on, as is the receipt
  */
 public record Change(
         ViewPatch patch,
         @Nullable Policy policy,
         @Nullable AuditEntry action,
-        @Nullable List<AuditEntry> restoredAudit) {
+        @Nullable List<AuditEntry> restoredAudit,
+
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<String> revoked,
+
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Receipt receipt) {
+    /** An entry of the log holds 4 MiB. */
+    private static final int LARGE_BYTES = 3 << 20;
+
+    private static final int MOST_REVOKED_IN_PART = 20_000;
+
     public static Change between(@Nullable ControllerState old, ControllerState now, @Nullable AuditEntry action) {
         return new Change(
                 ViewPatch.between(old == null ? null : old.view(), now.view()),
                 old != null && old.policy().equals(now.policy()) ? null : now.policy(),
                 action,
-                old == null || old.audit().equals(now.audit()) ? null : old.unaudited(now.audit()));
+                old == null || old.audit().equals(now.audit()) ? null : old.unaudited(now.audit()),
+                old == null || old.revoked().size() == now.revoked().size()
+                        ? List.of()
+                        : now.revoked().stream()
+                                .filter(fingerprint -> !old.revoked().contains(fingerprint))
+                                .toList(),
+                old == null || old.receipts().equals(now.receipts())
+                        ? null
+                        : now.receipts().getLast());
+    }
+
+    /** If a restore is too large for one entry: a state on the way, with its audit log and some of its revocations. */
+    public static Optional<ControllerState> firstPart(ControllerState old, ControllerState now) {
+        Change whole = between(old, now, null);
+        List<AuditEntry> audit = Objects.requireNonNullElse(whole.restoredAudit, List.of());
+        List<String> some = whole.revoked.stream().limit(MOST_REVOKED_IN_PART).toList();
+        return (audit.isEmpty() && some.isEmpty()) || Json.write(whole).length < LARGE_BYTES
+                ? Optional.empty()
+                : Optional.of(old.withAudit(audit).withRevoked(some).with(old.progress()));
     }
 
     /** The next state, or empty if this change was decided on another one. */
@@ -33,8 +66,9 @@ public record Change(
         if (old == null) {
             return Optional.of(new ControllerState(patch.applyTo(null), Objects.requireNonNull(policy), List.of()));
         }
-        ControllerState next = new ControllerState(
-                patch.applyTo(old.view()), policy == null ? old.policy() : policy, old.audit(), old.savepoints());
+        ControllerState next = old.with(patch.applyTo(old.view()), policy == null ? old.policy() : policy)
+                .withRevoked(revoked);
+        next = receipt == null ? next : next.withReceipt(receipt);
         next = restoredAudit == null ? next : next.withAudit(restoredAudit);
         return Optional.of(action == null ? next : next.withAction(action));
     }

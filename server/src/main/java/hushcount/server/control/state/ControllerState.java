@@ -1,5 +1,6 @@
 package hushcount.server.control.state;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import hushcount.formats.Minutes;
 import hushcount.server.settings.StoreSettings;
 import hushcount.server.view.Progress;
@@ -9,10 +10,14 @@ import hushcount.server.view.Topology;
 import hushcount.server.view.View;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /**
@@ -20,18 +25,28 @@ import java.util.stream.Stream;
  *
  * @param audit the newest operator actions, oldest first
  * @param savepoints they follow from the views, so the log does not carry them; none in stored formats 1 and 2
+ * @param revoked ask {@link Revocations}
+ * @param receipts of the newest orders, oldest first; none below level 5
  */
-public record ControllerState(View view, Policy policy, List<AuditEntry> audit, Savepoints savepoints) {
+public record ControllerState(
+        View view,
+        Policy policy,
+        List<AuditEntry> audit,
+        Savepoints savepoints,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) SortedSet<String> revoked,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Receipt> receipts) {
     private static final int MOST_AUDIT_ENTRIES = 10_000;
 
     public record AuditEntry(Instant time, String operator, String action) {}
 
     public ControllerState {
         savepoints = Objects.requireNonNullElse(savepoints, Savepoints.NONE).after(view.progress());
+        revoked = Objects.requireNonNullElse(revoked, Collections.emptySortedSet());
+        receipts = Objects.requireNonNullElse(receipts, List.of());
     }
 
     public ControllerState(View view, Policy policy, List<AuditEntry> audit) {
-        this(view, policy, audit, Savepoints.NONE);
+        this(view, policy, audit, Savepoints.NONE, Collections.emptySortedSet(), List.of());
     }
 
     public long version() {
@@ -50,9 +65,12 @@ public record ControllerState(View view, Policy policy, List<AuditEntry> audit, 
         return view.progress();
     }
 
+    public ControllerState with(View nextView, Policy nextPolicy) {
+        return new ControllerState(nextView, nextPolicy, audit, savepoints, revoked, receipts);
+    }
+
     public ControllerState with(Topology topology) {
-        return new ControllerState(
-                new View(version() + 1, topology, schedule(), progress()), policy, audit, savepoints);
+        return with(new View(version() + 1, topology, schedule(), progress()), policy);
     }
 
     /** With that roster as the next version of the present one. */
@@ -61,13 +79,11 @@ public record ControllerState(View view, Policy policy, List<AuditEntry> audit, 
     }
 
     public ControllerState with(Schedule schedule) {
-        return new ControllerState(
-                new View(version() + 1, topology(), schedule, progress()), policy, audit, savepoints);
+        return with(new View(version() + 1, topology(), schedule, progress()), policy);
     }
 
     public ControllerState with(Progress progress) {
-        return new ControllerState(
-                new View(version() + 1, topology(), schedule(), progress), policy, audit, savepoints);
+        return with(new View(version() + 1, topology(), schedule(), progress), policy);
     }
 
     /** The view follows the settings' object store and lateness, which every node must know. */
@@ -81,8 +97,7 @@ public record ControllerState(View view, Policy policy, List<AuditEntry> audit, 
                 && !schedule.latenessOfUnplannedDays().orElse(lateness).equals(lateness)) {
             schedule = schedule.withLateness(lateness);
         }
-        return new ControllerState(
-                new View(version() + 1, topology(), schedule, progress()), changed, audit, savepoints);
+        return with(new View(version() + 1, topology(), schedule, progress()), changed);
     }
 
     /** The audit log with these entries in it, by their time. The version stays. */
@@ -90,7 +105,7 @@ public record ControllerState(View view, Policy policy, List<AuditEntry> audit, 
         List<AuditEntry> all = Stream.concat(more.stream(), audit.stream())
                 .sorted(Comparator.comparing(AuditEntry::time))
                 .toList();
-        return new ControllerState(view, policy, newest(all), savepoints);
+        return new ControllerState(view, policy, newest(all), savepoints, revoked, receipts);
     }
 
     /** The same for an action that was just taken. */
@@ -99,7 +114,24 @@ public record ControllerState(View view, Policy policy, List<AuditEntry> audit, 
                 view,
                 policy,
                 newest(Stream.concat(audit.stream(), Stream.of(action)).toList()),
-                savepoints);
+                savepoints,
+                revoked,
+                receipts);
+    }
+
+    /** The version stays. */
+    public ControllerState withReceipt(Receipt receipt) {
+        return new ControllerState(view, policy, audit, savepoints, revoked, Receipt.append(receipts, receipt));
+    }
+
+    /** The version stays. */
+    ControllerState withRevoked(Collection<String> fingerprints) {
+        if (revoked.containsAll(fingerprints)) {
+            return this;
+        }
+        SortedSet<String> all = new TreeSet<>(revoked);
+        all.addAll(fingerprints);
+        return new ControllerState(view, policy, audit, savepoints, all, receipts);
     }
 
     /** Those of the entries that the audit log lacks. */

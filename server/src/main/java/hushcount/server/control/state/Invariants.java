@@ -19,6 +19,7 @@ public final class Invariants {
     /** Throws {@link IllegalStateException} if the change breaks an invariant, which only a bug or faulty memory can cause. */
     public static void check(ControllerState before, ControllerState after) {
         checkReleases(before.progress(), after.progress());
+        require(after.revoked().size() >= before.revoked().size(), "no revocation is forgotten");
         if (after.schedule().version() != before.schedule().version()) {
             after.schedule().days().stream()
                     .filter(day -> !day.closed())

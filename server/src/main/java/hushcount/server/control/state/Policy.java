@@ -18,7 +18,7 @@ import java.util.stream.Stream;
  * @param draining nodes that are to be emptied and then forgotten
  * @param revokedMembers nodes that a backup has as removed or leaving, and that the cluster still needs; none is draining
  * @param removed nodes that have left or been given up. Their certificates are refused by name, so no new node may have one of these.
- * @param revokedTokens the latest, so that no backup brings them back
+ * @param revokedTokens those that were revoked below level 5; ask {@link Revocations}
  * @param doubtAnsweredIndex the entry of the log by which an operator last ended a halt for copies or a rollback
  * @param expiryWaitMinutes how much longer no day may expire; see {@code ExpiryGuard}
  */
@@ -33,7 +33,6 @@ public record Policy(
         @JsonSetter(nulls = Nulls.AS_EMPTY) long doubtAnsweredIndex,
         @JsonSetter(nulls = Nulls.AS_EMPTY) int expiryWaitMinutes) {
     public static final long NEVER = 0;
-    private static final int MOST_REVOKED_TOKENS = 5000;
 
     public Policy {
         settingsChanged = Objects.requireNonNullElse(settingsChanged, Instant.EPOCH);
@@ -150,18 +149,7 @@ public record Policy(
                         .toList());
     }
 
-    public Policy withRevoked(List<Token> more) {
-        List<Token> all =
-                Stream.concat(revokedTokens.stream(), more.stream()).distinct().toList();
-        return withRevokedTokens(all.stream().skip(Math.max(0, all.size() - MOST_REVOKED_TOKENS)));
-    }
-
-    public Policy withoutRevoked(Token created) {
-        return withRevokedTokens(
-                revokedTokens.stream().filter(token -> !token.setApart().equals(created.setApart())));
-    }
-
-    private Policy withRevokedTokens(Stream<Token> tokens) {
+    Policy withRevokedTokens(List<Token> tokens) {
         return new Policy(
                 settings,
                 settingsChanged,
@@ -169,7 +157,7 @@ public record Policy(
                 draining,
                 revokedMembers,
                 removed,
-                tokens.toList(),
+                tokens,
                 doubtAnsweredIndex,
                 expiryWaitMinutes);
     }

@@ -525,7 +525,7 @@ class ControllerBackupTest {
 
     private void store(String catalogue, Instant restoredFrom) {
         cluster.commit(new Administration(cluster.state, cluster.nodeReports, now, false, (_, _) -> Optional.empty())
-                .store(new Protocol.NewCatalogue("root", catalogue, restoredFrom))
+                .store(new Protocol.NewCatalogue("root", catalogue, restoredFrom, null))
                 .next());
     }
 

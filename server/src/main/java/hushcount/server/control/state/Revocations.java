@@ -1,0 +1,83 @@
+package hushcount.server.control.state;
+
+import hushcount.formats.Json;
+import hushcount.server.identity.Grant;
+import hushcount.server.identity.Token;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * The secrets of all tokens that were ever revoked. The set only grows, and a restore merges it by union. From level 5 on, the state
+ * holds a fingerprint of each, and the log carries only new ones. Before, the policy lists whole tokens, as release 4 reads them.
+ */
+public final class Revocations {
+    /** 64 bits. A collision only refuses a new token. */
+    private static final int FINGERPRINT_DIGITS = 16;
+
+    /** Below level 5, the revoked and the working tokens share one entry of the log, which holds 4 MiB. */
+    private static final int MOST_LISTED_BYTES = 7 << 19;
+
+    private final ControllerState state;
+    private final Set<String> listed;
+
+    public Revocations(ControllerState state) {
+        this.state = state;
+        listed = fingerprintsOf(
+                inForce(state.policy().revokedTokens(), state.topology().tokens()));
+    }
+
+    /** Release 4 let a revoked secret serve for another token. Such a token is left working. */
+    public static List<Token> inForce(List<Token> revoked, List<Token> working) {
+        Map<String, Token> bySecret = working.stream().collect(Collectors.toMap(Token::sha256, Token::setApart));
+        return revoked.stream()
+                .filter(token -> !bySecret.containsKey(token.sha256())
+                        || token.setApart().equals(bySecret.get(token.sha256())))
+                .toList();
+    }
+
+    public boolean contains(Token token) {
+        String fingerprint = fingerprint(token);
+        return state.revoked().contains(fingerprint) || listed.contains(fingerprint);
+    }
+
+    /** The state that knows of these too. Taking them out of the topology is left to the caller. */
+    public ControllerState add(List<Token> tokens, Collection<String> fingerprints) {
+        Set<String> more = new TreeSet<>(fingerprints);
+        List<Token> whole = List.of();
+        if (state.topology().roster().level().admitsRelease4()) {
+            whole = listWith(tokens);
+        } else {
+            more.addAll(listed);
+            more.addAll(fingerprintsOf(tokens));
+        }
+        return whole.equals(state.policy().revokedTokens()) && state.revoked().containsAll(more)
+                ? state
+                : state.withRevoked(more).with(state.policy().withRevokedTokens(whole));
+    }
+
+    private List<Token> listWith(List<Token> more) {
+        List<Token> all = Stream.concat(state.policy().revokedTokens().stream(), more.stream())
+                .distinct()
+                .toList();
+        return Json.write(List.of(all, state.topology().tokens())).length <= MOST_LISTED_BYTES
+                ? all
+                : all.stream()
+                        .map(token -> token.granted(Grant.USUAL).forGroup(null))
+                        .distinct()
+                        .toList();
+    }
+
+    private static Set<String> fingerprintsOf(List<Token> tokens) {
+        return tokens.stream().map(Revocations::fingerprint).collect(Collectors.toSet());
+    }
+
+    /** Hashed again, since a program may make up the hashes of its groups' tokens, and those may begin alike. */
+    private static String fingerprint(Token token) {
+        return Token.hash(token.sha256()).substring(0, FINGERPRINT_DIGITS);
+    }
+}

@@ -1,0 +1,179 @@
+package hushcount.server.control.orders;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import hushcount.formats.Json;
+import hushcount.server.admin.AdminRequest;
+import hushcount.server.control.PaperCluster;
+import hushcount.server.control.release.Calendar;
+import hushcount.server.control.state.Change;
+import hushcount.server.control.state.ControllerState;
+import hushcount.server.control.state.ControllerState.AuditEntry;
+import hushcount.server.control.state.Revocations;
+import hushcount.server.identity.Genesis;
+import hushcount.server.identity.Grant;
+import hushcount.server.identity.Role;
+import hushcount.server.identity.Token;
+import hushcount.server.settings.Settings;
+import hushcount.server.view.Level;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RevocationsTest {
+    private static final long NOW = PaperCluster.START.toEpochMilli();
+    private static final int MOST_ENTRY_BYTES = 4 << 20;
+    private static final Grant LARGE = new Grant(Map.of("label", List.of("ハ".repeat(2000))), null, null);
+
+    private final PaperCluster cluster = new PaperCluster(3, 0);
+    private final Genesis genesis = Genesis.create(
+            cluster.state.topology().roster().nodes(),
+            Settings.DEFAULT,
+            cluster.state.topology().tokens(),
+            NOW);
+
+    /** It begins before an upgrade is finalized. After each loss, the newest backup is restored first. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void anyBackupRestoredAtAnyLaterPointLeavesExactlyTheUnrevokedTokens(long seed) {
+        Random random = new Random(seed);
+        List<Token> working = new ArrayList<>(genesis.tokens());
+        List<ControllerBackup> backups = new ArrayList<>();
+        List<ControllerState> copies = new ArrayList<>();
+        for (int step = 0; step < 80; step++) {
+            setLevel(step < 30 ? 4 : 5);
+            copies.add(Json.read(Json.write(cluster.state), ControllerState.class));
+            if (working.size() == 1 || random.nextBoolean()) {
+                working.add(create("token" + step, Grant.USUAL));
+            } else {
+                revoke(working.remove(1 + random.nextInt(working.size() - 1)));
+            }
+            backups.add(backUp());
+            if (random.nextInt(8) == 0) {
+                cluster.state = copies.get(random.nextInt(copies.size()));
+            }
+            for (ControllerBackup backup : backups.reversed()) {
+                restore(backup);
+                assertThat(cluster.state.topology().tokens()).containsExactlyInAnyOrderElementsOf(working);
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {4, 5})
+    void aRevokedSecretServesNoOtherTokenEvenAfterARollback(int level) {
+        setLevel(level);
+        revoke(create("visitor", Grant.USUAL));
+        cluster.commit(Calendar.noticeRollback(cluster.state, PaperCluster.FIRST_MINUTE, 0)
+                .orElseThrow());
+        assertThatThrownBy(() -> create("visitor", LARGE)).hasMessageContaining("was revoked");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {4, 5})
+    void revokingFitsTheLogAfterManyLargeTokens(int level) {
+        setLevel(level);
+        cluster.state = new Revocations(cluster.state).add(tokens(1000, LARGE), List.of());
+        Token last = create("last", LARGE);
+        ControllerState before = cluster.state;
+        revoke(last);
+        assertThat(Json.write(Change.between(before, cluster.state, null)).length)
+                .isLessThan(MOST_ENTRY_BYTES);
+    }
+
+    @Test
+    void workingTokensAreBoundByTheirSize() {
+        cluster.commit(cluster.state.with(cluster.state.topology().withTokens(tokens(520, LARGE))));
+        assertThatThrownBy(() -> create("last", LARGE)).hasMessageContaining("3 MiB");
+    }
+
+    @Test
+    void moreRevocationsThanAnEntryHoldsAreRestoredInParts() {
+        ControllerState first = cluster.state;
+        Token leaked = create("leaked", Grant.USUAL);
+        ControllerBackup old = backUp();
+        revoke(leaked);
+        cluster.state = new Revocations(cluster.state)
+                .add(
+                        List.of(),
+                        IntStream.range(0, 230_000).mapToObj("%016x"::formatted).toList());
+        ControllerBackup newest = backUp();
+
+        cluster.state = first;
+        restore(newest);
+        restore(old);
+        assertThat(cluster.state.revoked()).hasSize(230_001);
+        assertThat(cluster.state.topology().tokens()).isEqualTo(genesis.tokens());
+    }
+
+    @Test
+    void aBackupBringsBackNoTokenWhoseRevocationRelease4MayHaveForgotten() {
+        create("leaked", Grant.USUAL);
+        ControllerBackup old = backUp();
+        List<AuditEntry> later = IntStream.range(0, 5000)
+                .mapToObj(number -> new AuditEntry(PaperCluster.START, "root", "revoke-token " + number))
+                .toList();
+        cluster.state =
+                cluster.state.withAudit(later).with(cluster.state.topology().withTokens(genesis.tokens()));
+
+        restore(old);
+        assertThat(cluster.state.topology().tokens()).isEqualTo(genesis.tokens());
+    }
+
+    @Test
+    void aSecretThatRelease4GaveAnotherScopeOutlastsTheUpgrade() {
+        setLevel(4);
+        Token rescoped = create("label", LARGE);
+        cluster.commit(new Revocations(cluster.state).add(List.of(rescoped.granted(Grant.USUAL)), List.of()));
+        ControllerBackup backup = backUp();
+        setLevel(5);
+        revoke(create("other", Grant.USUAL));
+
+        restore(backup);
+        assertThat(cluster.state.topology().tokens()).contains(rescoped);
+    }
+
+    private static List<Token> tokens(int count, Grant grant) {
+        return IntStream.range(0, count)
+                .mapToObj(number -> token("many" + number, grant))
+                .toList();
+    }
+
+    private static Token token(String name, Grant grant) {
+        return Token.of(name, Role.ANALYST, name).granted(grant);
+    }
+
+    private Token create(String name, Grant grant) {
+        cluster.order(new AdminRequest.CreateToken(token(name, grant)));
+        return token(name, grant);
+    }
+
+    private void revoke(Token token) {
+        cluster.order(new AdminRequest.RevokeToken(token.name()));
+    }
+
+    private void setLevel(int level) {
+        cluster.commit(cluster.state.withNext(cluster.state.topology().roster().with(Level.at(level))));
+    }
+
+    private ControllerBackup backUp() {
+        return Json.read(Json.write(ControllerBackup.of(cluster.state, genesis, NOW)), ControllerBackup.class);
+    }
+
+    /** As the leader does it. */
+    private void restore(ControllerBackup backup) {
+        ControllerState whole = backup.restoreInto(cluster.state, NOW, null);
+        Optional<ControllerState> part = Change.firstPart(cluster.state, whole);
+        assertThat(Json.write(Change.between(cluster.state, part.orElse(whole), null)).length)
+                .isLessThan(MOST_ENTRY_BYTES);
+        cluster.commit(part.orElse(whole));
+        part.ifPresent(_ -> restore(backup));
+    }
+}
