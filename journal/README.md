@@ -67,6 +67,7 @@ bug of the last round of testing: who found it, its cause, the fix and the test.
 | | [recovery.md](recovery.md) | Lost shards, abandoned days and backups, and what running them found |
 | | [copies-and-backups.md](copies-and-backups.md) | Telling a copied folder from its original, sealing backups, and restoring settings and tokens |
 | | [object-storage.md](object-storage.md) | A backup after every release, old days off the nodes, and a witness outside the disks |
+| | [last-copy.md](last-copy.md) | One writer and one deleter for the store, and what a restore takes |
 | | [joining.md](joining.md) | Identical nodes, the Helm chart, and one command for all ways out |
 | | [rolling-upgrades.md](rolling-upgrades.md) | Levels, finalizing in two steps, maintenance, and what remains |
 | Interfaces | [http-server.md](http-server.md) | Threads, memory, broken downloads, and the look-up deadline |

@@ -402,7 +402,7 @@ paths:
           in: path
           required: true
           schema:
-            enum: [clock, add-node, drain, retire-certificates, retire-join-secrets, show-upgrade, finalize-upgrade, begin-maintenance, end-maintenance, show-maintenance, show-trouble, give-up, give-up-days, list-removed-nodes, declare-lost, declare-moved, skip-store-check, claim, begin, abandon-day, create-token, revoke-token, list-tokens, apply-config, show-config, audit-log]
+            enum: [clock, add-node, drain, retire-certificates, retire-join-secrets, show-upgrade, finalize-upgrade, begin-maintenance, end-maintenance, show-maintenance, show-trouble, give-up, give-up-days, list-removed-nodes, declare-lost, declare-moved, skip-store-check, take-over-store, claim, begin, abandon-day, create-token, revoke-token, list-tokens, apply-config, show-config, audit-log]
           example: clock
         - $ref: "#/components/parameters/ticket"
       requestBody:
@@ -418,6 +418,7 @@ paths:
                 before: {description: "retire-certificates and retire-join-secrets: those that became valid earlier are refused", $ref: "#/components/schemas/Time"}
                 even_in_use: {description: "retire-join-secrets: also if that cuts running nodes off", type: boolean}
                 proof: {description: "claim: a signature by admin/ca.key, which the commands make", type: string}
+                from: {description: "take-over-store: the other_store_writer of the status", type: integer}
                 shard: {description: declare-lost, type: integer}
                 survivor: {description: declare-lost, type: string}
                 day: {description: abandon-day, type: string, format: date}
@@ -798,6 +799,7 @@ components:
       properties:
         published_minute: {type: [string, "null"], format: date-time}
         backed_up_minute: {description: "The newest release that the object store holds whole, if the settings name a store.", type: string, format: date-time}
+        other_store_writer: {description: "Present while the store's folder belongs to another run of this cluster, with that writer's generation.", type: integer}
         lag_seconds: {description: Since the end of the oldest unpublished minute., type: number}
         oldest_report_seconds: {description: How old the news of some node may be., type: [number, "null"]}
         withheld:

@@ -72,6 +72,7 @@ final class Backup {
                                                 HexFormat.of().formatHex(key),
                                                 Cluster.OPERATOR,
                                                 true,
+                                                false,
                                                 false),
                                         new ByteArrayInputStream(file.getValue()));
                     }));

@@ -249,6 +249,15 @@ public final class AdminCommand {
     }
 
     @Command(
+            name = "take-over-store",
+            header = "Let a recovered cluster back up into the store's folder of the one that it replaces.",
+            description =
+                    "Until then it only reads there. Never run this in a rehearsal, since it ends the live cluster's backups.")
+    void takeOverStore() throws IOException {
+        new StoreTakeover(connection.api(Role.OPERATOR)).run();
+    }
+
+    @Command(
             name = "begin",
             header = "Let a cluster count that was started from copies of the folders that 'init' wrote.",
             description =
@@ -295,11 +304,12 @@ public final class AdminCommand {
                     BackupPlace place,
             @Option(names = "--day", paramLabel = "DAY", split = ",", description = DAYS) @Nullable
                     List<LocalDate> days,
+            @Mixin HistoryChoice histories,
             @Mixin AuthorityKey key)
             throws IOException {
         try (place) {
-            new Restore(place, place.open(), connection.api(Role.OPERATOR), key.file(connection))
-                    .run(days == null ? List.of() : days);
+            new Restore(place, place.open(), new Uploads(connection.api(Role.OPERATOR), key.file(connection)))
+                    .run(days == null ? List.of() : days, histories.ids);
         }
     }
 

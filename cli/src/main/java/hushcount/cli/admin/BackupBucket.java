@@ -16,10 +16,9 @@ import java.nio.file.attribute.FileTime;
 import java.time.LocalDate;
 import java.util.Comparator;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
@@ -129,13 +128,15 @@ final class BackupBucket implements BackupPlace {
         }
     }
 
-    /** The last checkpoint of each day that the cluster has stored by itself, the newest first. */
-    List<Checkpoint> checkpoints() throws IOException {
-        Map<String, Checkpoint> newest = new LinkedHashMap<>();
-        Checkpoint.listIn(bucket)
-                .reversed()
-                .forEach(checkpoint -> newest.putIfAbsent(checkpoint.dayName(), checkpoint));
-        return List.copyOf(newest.values());
+    @Override
+    public NavigableSet<Checkpoint> checkpoints() throws IOException {
+        return Checkpoint.listIn(bucket);
+    }
+
+    /** A running cluster may have put a later one in its place since it was listed. */
+    Checkpoint orSuccessor(Checkpoint listed) throws IOException {
+        return Objects.requireNonNullElse(
+                Checkpoint.listIn(bucket, listed.dayName()).ceiling(listed), listed);
     }
 
     Path download(String name) throws IOException {

@@ -9,6 +9,7 @@ import hushcount.cli.api.Failure;
 import hushcount.cli.setup.PrivateFiles;
 import hushcount.formats.Json;
 import hushcount.server.admin.DayBackups;
+import hushcount.server.backup.continuous.Checkpoint;
 import hushcount.server.store.Directories;
 import java.io.Closeable;
 import java.io.IOException;
@@ -17,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.stream.Stream;
 
 /**
@@ -54,7 +56,8 @@ record BackupFolder(Path root, String name) implements BackupPlace {
         if (Files.exists(label())
                 && !Files.readString(label(), ISO_8859_1).strip().equals(contents.cluster())) {
             throw new Failure(name + " holds backups of another cluster than " + contents.cluster()
-                    + ", which answered. If its file '" + DayBackups.LABEL + "' is only damaged, delete it.");
+                    + ", which answered. Name another folder. Only if it is this cluster's after all, and its file '"
+                    + DayBackups.LABEL + "' is damaged, delete it.");
         }
         return contents;
     }
@@ -86,6 +89,14 @@ record BackupFolder(Path root, String name) implements BackupPlace {
         return names().filter(name -> name.matches("\\d{4}-\\d\\d-\\d\\d"))
                 .map(LocalDate::parse)
                 .toList();
+    }
+
+    /** A copy of a store's folder has some. */
+    @Override
+    public NavigableSet<Checkpoint> checkpoints() throws IOException {
+        return Checkpoint.among(Directories.list(root.resolve(Checkpoint.FOLDER)).stream()
+                .map(file -> Checkpoint.FOLDER + file.getFileName())
+                .toList());
     }
 
     /** Those beside the days, the newest first. */

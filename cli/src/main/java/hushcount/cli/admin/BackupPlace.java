@@ -2,11 +2,13 @@ package hushcount.cli.admin;
 
 import hushcount.cli.api.LocalPaths;
 import hushcount.server.admin.DayBackups;
+import hushcount.server.backup.continuous.Checkpoint;
 import hushcount.server.settings.StoreAddress;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.LocalDate;
 import java.util.List;
+import java.util.NavigableSet;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
 
@@ -37,6 +39,9 @@ interface BackupPlace extends Closeable {
 
     /** Those that {@code admin backup} has saved. */
     List<LocalDate> days() throws IOException;
+
+    /** What a cluster has stored here by itself, the oldest first. */
+    NavigableSet<Checkpoint> checkpoints() throws IOException;
 
     /** Whether the day is known to be here with those releases, without checking it out. */
     default boolean seemsToHold(LocalDate day, DayBackups.Contents contents) throws IOException {

@@ -68,13 +68,16 @@ final class RecoverCommand implements Callable<Integer> {
     List<Name> confirmed;
 
     @Mixin
+    HistoryChoice histories = new HistoryChoice();
+
+    @Mixin
     AuthorityKey key = new AuthorityKey();
 
     private final BufferedReader operator = new BufferedReader(new InputStreamReader(System.in, UTF_8));
 
     @Override
     public Integer call() throws IOException {
-        WaysOut ways = new WaysOut(admin, key, node);
+        WaysOut ways = new WaysOut(admin, key, histories, node);
         if (node != null && leadOutWithoutController(node, ways)) {
             return 0;
         }
@@ -85,10 +88,18 @@ final class RecoverCommand implements Callable<Integer> {
             // Restoring again brings more back only after another order.
             BackupPlace unrestored = last == Name.RESTORE ? null : backupPlace(api);
             boolean mayLackSettings = trouble.kind() == Kind.NONE && last == Name.ABANDON_DAY;
-            List<WayOut> offered = mayLackSettings && unrestored != null
-                    ? List.of(ways.restore(unrestored))
-                    : ways.from(trouble, unrestored);
-            System.out.println("\n" + account(trouble, api.status()));
+            List<WayOut> offered = new ArrayList<>(
+                    mayLackSettings && unrestored != null
+                            ? List.of(ways.restore(unrestored))
+                            : ways.from(trouble, unrestored));
+            Status status = api.status();
+            System.out.println("\n" + account(trouble, status));
+            // A script that does not confirm it may be a rehearsal, which is complete without it.
+            if (status.otherStoreWriter() != null
+                    && status.withheld() == null
+                    && (confirmed == null || confirmed.contains(Name.TAKE_OVER_STORE))) {
+                offered.add(ways.takeOverStore());
+            }
             if (offered.isEmpty()) {
                 return 0;
             }
@@ -97,8 +108,10 @@ final class RecoverCommand implements Callable<Integer> {
             }
             WayOut chosen = choose(offered);
             give(chosen, trouble);
-            last = chosen.name();
-            trouble = last == Name.RESTORE ? examine(api) : awaitChange(api, trouble);
+            if (chosen.name() != Name.TAKE_OVER_STORE) {
+                last = chosen.name();
+                trouble = last == Name.RESTORE ? examine(api) : awaitChange(api, trouble);
+            }
         }
     }
 

@@ -3,57 +3,37 @@ package hushcount.cli.admin;
 import static hushcount.cli.admin.DayFolder.nameOf;
 
 import hushcount.cli.api.Api;
-import hushcount.cli.api.Deadline;
 import hushcount.cli.api.Failure;
 import hushcount.formats.Json;
-import hushcount.formats.Minutes;
 import hushcount.server.admin.DayBackups;
 import hushcount.server.admin.DayBackups.RestoredController;
-import hushcount.server.backup.continuous.Checkpoint;
 import hushcount.server.identity.NodeAddress;
-import hushcount.server.settings.StoreAddress;
-import hushcount.server.store.AuthenticatedStream;
-import hushcount.server.store.BackupCipher;
-import hushcount.server.tls.Certificates;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HexFormat;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
-/**
- * Puts a folder of backups back. The nodes are given each file's own key, and never the key that opens them all.
- *
- * @param keyFile the authority's; backups of stored format 1 need none
- */
-record Restore(
-        BackupPlace place,
-        BackupFolder backups,
-        Api api,
-        @Nullable Path keyFile) {
-    private static final int DAMAGED = 400;
-    private static final int CONFLICT = 409;
-    private static final int PAST_RETENTION = 410;
-
+/** Puts a folder of backups back. */
+record Restore(BackupPlace place, BackupFolder backups, Uploads uploads) {
     private record Merged(Path file, RestoredController answer) {}
 
-    /** With no day chosen, takes every day that is here. */
-    void run(List<LocalDate> chosen) throws IOException {
-        var _ = backups.contents(api);
+    /**
+     * With no day chosen, takes every day that is here.
+     *
+     * @param histories the operator's choices for the days of which the store has several
+     */
+    void run(List<LocalDate> chosen, List<String> histories) throws IOException {
+        var _ = backups.contents(uploads.api());
         List<LocalDate> days = chosen.isEmpty() ? place.days() : chosen;
-        List<Checkpoint> checkpoints = place instanceof BackupBucket bucket ? bucket.checkpoints() : List.of();
         List<Path> controllerFiles = backups.files(DayBackups.CONTROLLER_SUFFIX);
-        if (days.isEmpty() && checkpoints.isEmpty() && controllerFiles.isEmpty()) {
+        if (days.isEmpty() && controllerFiles.isEmpty() && place.checkpoints().isEmpty()) {
             throw new Failure(place + " holds no backup. Give the folder that 'admin backup' was given.");
         }
         Parts parts = new Parts("restored");
@@ -68,24 +48,13 @@ record Restore(
                 .toList()) {
             parts.attempt(
                     "the revocation of " + node.id() + "'s certificate",
-                    () -> new CertificateSwap(api, requireKey()).swap(node));
+                    () -> new CertificateSwap(uploads.api(), uploads.requireKey()).swap(node));
         }
         for (Path file : backups.files(DayBackups.CATALOGUE_SUFFIX)) {
-            parts.attempt(nameOf(file), () -> upload(file, Map.of()).require());
+            parts.attempt(nameOf(file), () -> uploads.send(file, Map.of()).require());
         }
         Set<LocalDate> remaining = new LinkedHashSet<>(days);
-        for (Checkpoint checkpoint : checkpoints) {
-            LocalDate day = LocalDate.ofEpochDay(checkpoint.day());
-            if (place instanceof BackupBucket bucket && (chosen.isEmpty() || chosen.contains(day))) {
-                String name = checkpoint.closed()
-                        ? day.toString()
-                        : day + ", up to " + Minutes.format(checkpoint.minute()) + ",";
-                if (parts.attemptIfNeeded(name, () -> restore(bucket, checkpoint, !chosen.isEmpty()))
-                        || !place.days().contains(day)) {
-                    remaining.remove(day);
-                }
-            }
-        }
+        remaining.removeAll(new CheckpointRestore(place, uploads, parts).run(chosen, histories));
         for (LocalDate day : remaining) {
             parts.attemptIfNeeded(day, () -> restore(place.checkOut(day), !chosen.isEmpty()));
         }
@@ -132,49 +101,24 @@ record Restore(
     }
 
     private Merged merge(Path file, boolean keepOwnToken) throws IOException {
-        JsonNode answer = upload(file, Map.of(DayBackups.KEEP_TOKEN_HEADER, Boolean.toString(keepOwnToken)))
+        JsonNode answer = uploads.send(file, Map.of(DayBackups.KEEP_TOKEN_HEADER, Boolean.toString(keepOwnToken)))
                 .require();
         return new Merged(file, Json.MAPPER.treeToValue(answer, RestoredController.class));
     }
 
-    /** Sends only the plan of a day that the cluster has stored by itself, and waits until the nodes have fetched the rest. */
-    private boolean restore(BackupBucket bucket, Checkpoint checkpoint, boolean named) throws IOException {
-        StoreAddress ofNodes = backups.contents(api).store();
-        if (ofNodes == null || !ofNodes.namesSameFolderAs(bucket.address())) {
-            throw new Failure(
-                    "the nodes fetch it themselves, and their settings do not name this store. Apply settings with it as store.url, and restore again.");
-        }
-        String day = Minutes.formatDay(checkpoint.day());
-        Path plan = bucket.download(checkpoint.planName());
-        Map<String, String> inStore = Map.of(DayBackups.IN_STORE_HEADER, "true");
-        Api.Response answer = upload(day + ".plan", plan, inStore);
-        while (answer.status() == DayBackups.SHARDS_FIRST) {
-            Deadline.sleep(AdminCommand.POLL_PAUSE);
-            answer = upload(day + ".plan", plan, inStore);
-        }
-        if (!named && (answer.status() == PAST_RETENTION || (answer.status() == CONFLICT && !checkpoint.closed()))) {
-            System.out.println(
-                    day + " is left out: " + answer.json().path("detail").asString(""));
-            return false;
-        }
-        answer.require();
-        return true;
-    }
-
-    /** Sends every sound file of a day. Returns false if the day has expired, which fails only one that was named. */
+    /** Sends every sound file of a day. Returns false if the day is left out. */
     private boolean restore(DayFolder folder, boolean named) throws IOException {
         Api.Response plan = null;
         try {
             plan = send(folder, folder.plan());
         } catch (Failure e) {
             // A cluster that has kept the plan can still take the shards.
-            if (!backups.contents(api).days().contains(folder.day())) {
+            if (!backups.contents(uploads.api()).days().contains(folder.day())) {
                 throw e;
             }
             System.err.println(e.getMessage());
         }
-        if (plan != null && plan.status() == PAST_RETENTION && !named) {
-            System.out.println(folder.day() + " is past the retention, and left out.");
+        if (plan != null && uploads.leavesOut(plan, folder.day(), named)) {
             return false;
         }
         boolean shardsFirst = plan != null && plan.status() == DayBackups.SHARDS_FIRST;
@@ -182,7 +126,7 @@ record Restore(
             plan.require();
         }
         // Only the cluster can read from the plan how many shards the day has.
-        DayBackups.Contents contents = backups.contents(api);
+        DayBackups.Contents contents = backups.contents(uploads.api());
         int shards = contents.counterShardsOf(folder.day());
         int failed = 0;
         for (int shard = 0; shard < shards; shard++) {
@@ -241,47 +185,13 @@ record Restore(
 
     private Api.Response sendSound(String name, Path file) {
         try {
-            Api.Response answer = upload(name, file, Map.of());
-            if (answer.status() == DAMAGED) {
+            Api.Response answer = uploads.send(name, file, Map.of());
+            if (answer.status() == DayBackups.DAMAGED) {
                 throw answer.refusal();
             }
             return answer;
         } catch (IOException e) {
             throw new Failure(file + " cannot be read", e);
-        }
-    }
-
-    private Api.Response upload(Path file, Map<String, String> options) throws IOException {
-        return upload(nameOf(file), file, options);
-    }
-
-    private Api.Response upload(String name, Path file, Map<String, String> options) throws IOException {
-        if (!Files.isRegularFile(file)) {
-            throw new Failure(file + " is missing");
-        }
-        Map<String, String> headers = new HashMap<>(options);
-        fileKey(file)
-                .ifPresent(
-                        key -> headers.put(DayBackups.KEY_HEADER, HexFormat.of().formatHex(key)));
-        return api.offer(BackupFolder.PATH + "/" + name, file, headers);
-    }
-
-    private Path requireKey() {
-        if (keyFile == null) {
-            throw new Failure("it takes the cluster's admin/ca.key: give --dir or --key");
-        }
-        return keyFile;
-    }
-
-    private Optional<byte[]> fileKey(Path file) throws IOException {
-        try (InputStream in = Files.newInputStream(file)) {
-            Optional<byte[]> encapsulation = BackupCipher.encapsulation(in);
-            if (encapsulation.isEmpty()) {
-                return Optional.empty();
-            }
-            return Optional.of(BackupCipher.fileKey(encapsulation.get(), Certificates.readKey(requireKey())));
-        } catch (AuthenticatedStream.BrokenSealException e) {
-            throw new Failure(file + " cannot be opened with " + keyFile, e);
         }
     }
 }

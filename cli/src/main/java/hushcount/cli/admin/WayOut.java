@@ -22,7 +22,8 @@ record WayOut(Name name, String command, String condition, String cost, Parts.Wo
         DECLARE_LOST,
         DECLARE_CONTROLLER_LOST,
         GIVE_UP,
-        GIVE_UP_DAYS;
+        GIVE_UP_DAYS,
+        TAKE_OVER_STORE;
 
         @Override
         public String toString() {

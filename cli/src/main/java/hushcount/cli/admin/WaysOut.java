@@ -19,7 +19,10 @@ import org.jspecify.annotations.Nullable;
  * @param node the folder of a node on this machine
  */
 record WaysOut(
-        AdminCommand admin, AuthorityKey key, @Nullable Path node) {
+        AdminCommand admin,
+        AuthorityKey key,
+        HistoryChoice histories,
+        @Nullable Path node) {
     private static final Duration FOR_LEADERS = Duration.ofMinutes(2);
     private static final String SECOND_BUDGET =
             "Nothing. But if you are wrong, minutes are published twice, which spends a second privacy budget.";
@@ -94,7 +97,16 @@ record WaysOut(
                 "restore " + (backup instanceof BackupBucket bucket ? "'" + bucket.address() + "'" : backup),
                 "That is the newest backup.",
                 "Nothing. It undoes no change that the cluster remembers.",
-                () -> admin.restore(backup, null, key));
+                () -> admin.restore(backup, null, histories, key));
+    }
+
+    WayOut takeOverStore() {
+        return new WayOut(
+                Name.TAKE_OVER_STORE,
+                "take-over-store",
+                "This is no rehearsal: the cluster that has written to the store's folder is gone, or was put back to this one.",
+                "Nothing. But if that cluster still runs, its backups end.",
+                admin::takeOverStore);
     }
 
     WayOut declareDead(List<String> silent) {

@@ -32,6 +32,7 @@ import java.util.Optional;
     @JsonSubTypes.Type(name = "declare-lost", value = AdminRequest.DeclareLost.class),
     @JsonSubTypes.Type(name = "declare-moved", value = AdminRequest.DeclareMoved.class),
     @JsonSubTypes.Type(name = "skip-store-check", value = AdminRequest.SkipStoreCheck.class),
+    @JsonSubTypes.Type(name = "take-over-store", value = AdminRequest.TakeOverStore.class),
     @JsonSubTypes.Type(name = "claim", value = AdminRequest.Claim.class),
     @JsonSubTypes.Type(name = "begin", value = AdminRequest.Begin.class),
     @JsonSubTypes.Type(name = "abandon-day", value = AdminRequest.AbandonDay.class),
@@ -58,6 +59,7 @@ public sealed interface AdminRequest {
             case RetireCertificates(String node, Instant _) -> Optional.of("node " + node);
             case RetireJoinSecrets _ -> Optional.of("join secrets");
             case FinalizeUpgrade _ -> Optional.of("upgrade");
+            case TakeOverStore _ -> Optional.of("store");
             case BeginMaintenance _, EndMaintenance _ -> Optional.of("maintenance");
             case GiveUpDays _, DeclareLost _, DeclareMoved _, SkipStoreCheck _, Claim _, Begin _, AbandonDay _ ->
                 Optional.of("recovery");
@@ -123,6 +125,13 @@ public sealed interface AdminRequest {
 
     /** The operator's word, in place of a silent object store's, that no disk was put back. */
     record SkipStoreCheck() implements AdminRequest {}
+
+    /**
+     * The operator's word that this cluster replaces the one that has written to the store's folder.
+     *
+     * @param from as in {@link Status#otherStoreWriter}, so that repeating the order undoes no later takeover
+     */
+    record TakeOverStore(int from) implements AdminRequest {}
 
     /** The word of whoever has the authority's key that there is no backup of tokens and settings to restore. */
     record Claim(String proof) implements AdminRequest {}

@@ -34,6 +34,15 @@ public interface DayBackups {
     String KEEP_TOKEN_HEADER = "Hushcount-Keep-Own-Token";
     /** With the value {@code true}, asks for {@link Upload#shardsInStore}. */
     String IN_STORE_HEADER = "Hushcount-Shards-In-Store";
+    /** With the value {@code true}, asks for {@link Upload#dayNamed}. */
+    String DAY_NAMED_HEADER = "Hushcount-Day-Named";
+
+    /** The member of a plan's answer that says why the cluster has no use for it. */
+    String LEFT_OUT = "left_out";
+
+    /** The HTTP status that refuses a damaged file, or a plan whose shards are damaged or missing in the store. */
+    int DAMAGED = 400;
+
     /** The HTTP status that refuses a plan until its day's shards are in. */
     int SHARDS_FIRST = 424;
 
@@ -79,8 +88,15 @@ public interface DayBackups {
      * @param keepOwnToken the caller has more files to send, so its token stays even if the backup has it revoked
      * @param shardsInStore for a plan from the cluster's object store, from which the nodes take the shards themselves. It is answered
      *     with {@link #SHARDS_FIRST} until they have.
+     * @param dayNamed the operator has asked for this very day, so it may end hours earlier if that brings lost shards back
      */
-    record Upload(String file, @Nullable String fileKey, Token caller, boolean keepOwnToken, boolean shardsInStore) {}
+    record Upload(
+            String file,
+            @Nullable String fileKey,
+            Token caller,
+            boolean keepOwnToken,
+            boolean shardsInStore,
+            boolean dayNamed) {}
 
     /**
      * What restoring the controller's file came to.

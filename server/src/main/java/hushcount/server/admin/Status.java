@@ -20,6 +20,7 @@ import tools.jackson.databind.annotation.JsonNaming;
  * @param oldestReportSeconds how old the news of some node may be; null while that is unknown
  * @param problems faults that have not stopped releases
  * @param backedUpMinute the newest release that the object store is known to hold whole
+ * @param otherStoreWriter the generation of the writer that has the store's folder, if that is not this cluster; never below level 5
  */
 @JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
 public record Status(
@@ -35,10 +36,12 @@ public record Status(
         int leaderlessShards,
         @Nullable Double oldestReportSeconds,
         List<String> problems,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Instant backedUpMinute) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Instant backedUpMinute,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer otherStoreWriter) {
     /** Whether all is in place, so that any one node may be stopped next. */
     public boolean settled() {
         return withheld == null
+                && otherStoreWriter == null
                 && lagSeconds == 0
                 && movingShards == 0
                 && leaderlessShards == 0
@@ -83,10 +86,11 @@ public record Status(
                 leaderlessShards,
                 oldestReportSeconds,
                 newProblems,
-                backedUpMinute);
+                backedUpMinute,
+                otherStoreWriter);
     }
 
-    public Status withBackedUp(Instant minute) {
+    public Status withStore(@Nullable Instant backedUp, @Nullable Integer otherWriter) {
         return new Status(
                 cluster,
                 controller,
@@ -100,7 +104,8 @@ public record Status(
                 leaderlessShards,
                 oldestReportSeconds,
                 problems,
-                minute);
+                backedUp,
+                otherWriter);
     }
 
     /**

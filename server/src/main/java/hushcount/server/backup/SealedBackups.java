@@ -38,12 +38,10 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -59,7 +57,7 @@ public final class SealedBackups implements DayBackups {
     private static final DateTimeFormatter ORIGIN =
             DateTimeFormatter.ofPattern("uuuu-MM-dd'T'HHmm", Locale.ROOT).withZone(ZoneOffset.UTC);
     private static final int PLAN = -1;
-    private static final int MOST_JSON_BYTES = 8 << 20;
+    private static final int MOST_JSON_BYTES = 32 << 20;
 
     private record Part(int day, int shard) {}
 
@@ -69,6 +67,7 @@ public final class SealedBackups implements DayBackups {
     private final CatalogueBackups catalogues;
     private final BackupCipher cipher;
     private final StoreRestore store;
+    private final DayRestore days;
 
     public SealedBackups(
             Environment env,
@@ -83,6 +82,7 @@ public final class SealedBackups implements DayBackups {
         this.controller = controller;
         archives = counter.backups();
         store = new StoreRestore(env, peers, controller, counter.remoteDays());
+        days = new DayRestore(controller, archives, store);
         byte[] secret = ByteBuffer.allocate(2 * Long.BYTES)
                 .putLong(genesis.countKey().k0())
                 .putLong(genesis.countKey().k1())
@@ -90,13 +90,15 @@ public final class SealedBackups implements DayBackups {
         this.cipher = new BackupCipher(secret, authority);
     }
 
-    /** What DAY.plan holds before it is sealed. */
-    public InputStream planFileOf(Day closed) throws IOException {
-        return new ByteArrayInputStream(Json.write(PlanFile.of(closed, catalogues.store())));
+    public byte[] sealedPlanOf(Day closed) throws IOException {
+        return seal(Minutes.formatDay(closed.number()) + ".plan", PlanFile.of(closed, catalogues.store()));
     }
 
-    public BackupCipher cipher() {
-        return cipher;
+    /** A backup's file of that name, with the content as JSON. */
+    public byte[] seal(String file, Object content) throws IOException {
+        ByteArrayOutputStream sealed = new ByteArrayOutputStream();
+        cipher.seal(file, new ByteArrayInputStream(Json.write(content)), sealed);
+        return sealed.toByteArray();
     }
 
     @Override
@@ -162,54 +164,24 @@ public final class SealedBackups implements DayBackups {
                 return Map.of("restored", file);
             }
             Part part = parse(file);
-            if (part.shard() == PLAN && upload.shardsInStore()) {
-                restoreFromStore(
-                        upload.caller().name(),
-                        openJson(upload, in, PlanFile.class).unpackInto(catalogues.store()));
-            } else if (part.shard() == PLAN) {
-                restorePlan(
-                        upload.caller().name(),
-                        openJson(upload, in, PlanFile.class).unpackInto(catalogues.store()),
-                        this::shardsAreIn);
+            Optional<String> leftOut = Optional.empty();
+            if (part.shard() == PLAN) {
+                ClosedDay backup = openJson(upload, in, PlanFile.class).unpackInto(catalogues.store());
+                String operator = upload.caller().name();
+                leftOut = upload.shardsInStore()
+                        ? days.planInStore(operator, backup, upload.dayNamed())
+                        : days.plan(operator, backup);
             } else {
                 View view = await(controller.freshView());
-                closedDay(part, view);
-                archives.restore(view, part.day(), part.shard(), out -> cipher.open(file, fileKey(upload), in, out));
+                days.shard(
+                        view, closedDay(part, view), part.shard(), out -> cipher.open(file, fileKey(upload), in, out));
             }
-            return Map.of("restored", file);
+            return leftOut.map(reason -> Map.of(LEFT_OUT, reason)).orElse(Map.of("restored", file));
         } catch (AuthenticatedStream.BrokenSealException | DamageException e) {
             throw new Refusal(400, file + " cannot be restored: " + e.getMessage() + ".");
         } catch (IOException e) {
             throw new Refusal(503, file + " was not restored: " + e.getMessage() + ".");
         }
-    }
-
-    /** A longer archive proves the earlier end too, so the shards of such a day can go in while it is read. */
-    private void restorePlan(String operator, ClosedDay backup, Predicate<Day> shardsAreIn) {
-        try {
-            await(controller.restore(new Protocol.Restoration(operator, backup, false)));
-        } catch (Refusal refusal) {
-            if (refusal.status() != SHARDS_FIRST || !shardsAreIn.test(backup.day())) {
-                throw refusal;
-            }
-            await(controller.restore(new Protocol.Restoration(operator, backup, true)));
-        }
-    }
-
-    /** An old day is not waited for, since it is read from the store in any case. */
-    private void restoreFromStore(String operator, ClosedDay backup) {
-        restorePlan(operator, backup, day -> store.fetch(await(controller.freshView()), day));
-        View view = await(controller.freshView());
-        Day day = closedDay(new Part(backup.day().number(), PLAN), view);
-        if (!day.offloaded() && !store.fetch(view, day)) {
-            throw new Refusal(SHARDS_FIRST, "The nodes are still taking the day from the object store.");
-        }
-    }
-
-    private boolean shardsAreIn(Day day) {
-        View view = await(controller.freshView());
-        Publication closing = Objects.requireNonNull(day.closing());
-        return IntStream.range(0, day.counterShards()).allMatch(shard -> archives.reaches(view, shard, closing));
     }
 
     private <T> T openJson(Upload upload, InputStream in, Class<T> type) throws IOException {
@@ -242,7 +214,10 @@ public final class SealedBackups implements DayBackups {
     private InputStream read(Part part, View view) throws IOException {
         Day day = closedDay(part, view);
         if (part.shard() == PLAN) {
-            return planFileOf(day);
+            return new ByteArrayInputStream(Json.write(PlanFile.of(day, catalogues.store())));
+        }
+        if (day.offloaded() && !store.recall(view, day, IntStream.of(part.shard()))) {
+            throw new IOException("the nodes are still taking it from the object store");
         }
         return archives.export(view, part.day(), part.shard());
     }
@@ -272,7 +247,7 @@ public final class SealedBackups implements DayBackups {
         throw new Refusal(404, "A backup's files are DAY.plan, and DAY.SHARD for each counter shard.");
     }
 
-    private static <T> T await(CompletableFuture<T> answer) {
+    static <T> T await(CompletableFuture<T> answer) {
         try {
             return answer.join();
         } catch (CompletionException e) {

@@ -3,18 +3,20 @@ package hushcount.server.backup;
 import hushcount.env.Environment;
 import hushcount.formats.Json;
 import hushcount.rpc.RpcException;
+import hushcount.server.admin.DayBackups;
 import hushcount.server.admin.Refusal;
 import hushcount.server.counter.copy.RemoteDays;
 import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
 import hushcount.server.view.ClusterView;
 import hushcount.server.view.Day;
-import hushcount.server.view.Placement;
 import hushcount.server.view.View;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -22,10 +24,17 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Has the holders of a restored day's counter shards take them from the object store, all at once and past the restoring command. */
 final class StoreRestore {
     private static final Duration LONGEST_WAIT = Duration.ofSeconds(5);
+
+    /**
+     * @param pending whether some shard is still on its way to two of its holders
+     * @param failures why a shard will not get there, by shard
+     */
+    record Arrivals(boolean pending, Map<Integer, String> failures) {}
 
     private record Request(Day day, List<Integer> shards) {}
 
@@ -47,42 +56,63 @@ final class StoreRestore {
                 request -> fetchOwn(Json.read(request, Request.class)).thenApply(Json::write));
     }
 
-    /** Waits a little, and returns whether two holders have each shard. Throws {@link Refusal} if too many have failed. */
-    boolean fetch(View view, Day day) {
-        List<Placement> placements = view.topology().counters().subList(0, day.counterShards());
+    /** Has the holders fetch those shards up to the day's last release, and waits a little. */
+    Arrivals fetch(View view, Day day, IntStream wanted) {
+        Map<Integer, List<String>> holdersByShard = new TreeMap<>();
+        wanted.forEach(shard ->
+                holdersByShard.put(shard, view.topology().counters().get(shard).target()));
         Map<String, List<Integer>> shardsByNode = new TreeMap<>();
-        for (int shard = 0; shard < placements.size(); shard++) {
-            for (String node : placements.get(shard).target()) {
-                shardsByNode.computeIfAbsent(node, _ -> new ArrayList<>()).add(shard);
-            }
-        }
+        holdersByShard.forEach((shard, holders) -> holders.forEach(node ->
+                shardsByNode.computeIfAbsent(node, _ -> new ArrayList<>()).add(shard)));
         Map<String, CompletableFuture<Answer>> asked = new TreeMap<>();
         shardsByNode.forEach((node, shards) -> asked.put(node, ask(node, new Request(day, shards))));
-        List<Integer> givenUp =
-                view.schedule().day(day.number()).map(Day::givenUpShards).orElse(List.of());
-        boolean allIn = true;
-        for (int shard = 0; shard < placements.size(); shard++) {
-            allIn &=
-                    givenUp.contains(shard) || isIn(shard, placements.get(shard).target(), asked);
+        boolean pending = false;
+        NavigableMap<Integer, String> failed = new TreeMap<>();
+        for (Map.Entry<Integer, List<String>> shard : holdersByShard.entrySet()) {
+            int arrived = 0;
+            List<String> failures = new ArrayList<>();
+            for (String node : shard.getValue()) {
+                Answer answer = Objects.requireNonNull(asked.get(node)).join();
+                arrived += answer.arrived().contains(shard.getKey()) ? 1 : 0;
+                Optional.ofNullable(answer.failures().get(shard.getKey()))
+                        .ifPresent(reason -> failures.add(node + ": " + reason));
+            }
+            int enough = Math.min(2, shard.getValue().size());
+            if (shard.getValue().size() - failures.size() < enough) {
+                failed.put(shard.getKey(), failures.getFirst());
+            } else {
+                pending |= arrived < enough;
+            }
         }
-        return allIn;
+        return new Arrivals(pending, failed);
     }
 
-    private static boolean isIn(int shard, List<String> holders, Map<String, CompletableFuture<Answer>> asked) {
-        int arrived = 0;
-        List<String> failures = new ArrayList<>();
-        for (String node : holders) {
-            Answer answer = Objects.requireNonNull(asked.get(node)).join();
-            arrived += answer.arrived().contains(shard) ? 1 : 0;
-            Optional.ofNullable(answer.failures().get(shard)).ifPresent(reason -> failures.add(node + ": " + reason));
+    boolean recallAll(View view, Day day) {
+        return recall(view, day, IntStream.range(0, day.counterShards()));
+    }
+
+    /** Whether the store has a sound file of the shard that reaches the day's last release. Throws {@link Refusal}. */
+    boolean holds(Day day, int shard) {
+        try {
+            return remoteDays.storeHolds(day, shard);
+        } catch (IOException e) {
+            throw notTaken(503, shard, RpcException.describe(e));
         }
-        int enough = Math.min(2, holders.size());
-        if (holders.size() - failures.size() < enough) {
-            throw new Refusal(
-                    503,
-                    "Counter shard " + shard + " was not taken from the object store (" + failures.getFirst() + ").");
-        }
-        return arrived >= enough;
+    }
+
+    /** Fetches, and returns whether the shards are in. Throws {@link Refusal} if one fails that was not given up. */
+    boolean recall(View view, Day day, IntStream wanted) {
+        Arrivals arrivals = fetch(view, day, wanted);
+        arrivals.failures().forEach((shard, reason) -> {
+            if (!day.givenUpShards().contains(shard)) {
+                throw notTaken(holds(day, shard) ? 503 : DayBackups.DAMAGED, shard, reason);
+            }
+        });
+        return !arrivals.pending();
+    }
+
+    private static Refusal notTaken(int status, int shard, String reason) {
+        return new Refusal(status, "Counter shard " + shard + " was not taken from the object store (" + reason + ").");
     }
 
     private CompletableFuture<Answer> ask(String node, Request request) {

@@ -27,6 +27,9 @@ public interface Bucket {
     /** Does nothing if there is no such object. */
     void delete(String name) throws IOException;
 
+    /** Deletes what a bucket with versioning has kept of the objects whose names start so. */
+    void deleteAllVersions(String prefix) throws IOException;
+
     boolean has(String name) throws IOException;
 
     default void deleteAll(String prefix) throws IOException {

@@ -4,9 +4,11 @@ import hushcount.server.settings.StoreAddress;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.net.HttpURLConnection;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -21,6 +23,7 @@ import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.ObjectVersion;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.utils.Md5Utils;
 
@@ -45,6 +48,10 @@ public final class S3Bucket implements Bucket {
 
     public S3Bucket(StoreAddress address, StoreCredentials credentials) {
         this.address = address;
+        client = clientFor(address, credentials);
+    }
+
+    public static S3Client clientFor(StoreAddress address, StoreCredentials credentials) {
         S3ClientBuilder builder = S3Client.builder()
                 .region(Region.of(address.region()))
                 .credentialsProvider(credentials::read)
@@ -61,7 +68,7 @@ public final class S3Bucket implements Bucket {
         if (address.endpoint() != null) {
             builder.endpointOverride(address.endpoint()).forcePathStyle(true);
         }
-        client = builder.build();
+        return builder.build();
     }
 
     @Override
@@ -115,6 +122,33 @@ public final class S3Bucket implements Bucket {
                 "delete " + name,
                 () -> client.deleteObject(
                         request -> request.bucket(address.bucket()).key(key(name))));
+    }
+
+    @Override
+    public void deleteAllVersions(String prefix) throws IOException {
+        for (ObjectVersion version : send("list the versions of " + prefix, () -> versionsOf(prefix))) {
+            send(
+                    "delete a version of " + version.key(),
+                    () -> client.deleteObject(request ->
+                            request.bucket(address.bucket()).key(version.key()).versionId(version.versionId())));
+        }
+    }
+
+    private List<ObjectVersion> versionsOf(String prefix) {
+        try {
+            return client
+                    .listObjectVersionsPaginator(
+                            request -> request.bucket(address.bucket()).prefix(key(prefix)))
+                    .versions()
+                    .stream()
+                    .toList();
+        } catch (S3Exception e) {
+            if (e.statusCode() == HttpURLConnection.HTTP_NOT_IMPLEMENTED) {
+                // A store that knows no versions has kept none.
+                return List.of();
+            }
+            throw e;
+        }
     }
 
     @Override

@@ -12,6 +12,7 @@ import hushcount.server.control.orders.Maintenance;
 import hushcount.server.control.orders.OrderEnvelope;
 import hushcount.server.control.orders.Protocol.Outcome;
 import hushcount.server.control.orders.Ruling;
+import hushcount.server.control.orders.StoreOrders;
 import hushcount.server.control.orders.SurvivorCheck;
 import hushcount.server.control.orders.Upgrade;
 import hushcount.server.control.placement.CounterPlanner;
@@ -157,6 +158,9 @@ final class ControllerLeader {
         log.commit(new GivenUpShards(state(), nodeReports).takeBackFound());
         log.commit(Retention.erase(state(), nodeReports));
         log.commit(new Upgrade(state(), nodeReports).finish());
+        log.commit(new StoreOrders(state(), nodeReports)
+                .nameWriter(env::secureRandom)
+                .filter(_ -> hasHeardAllThatRun()));
         if (now.isPresent()) {
             log.commit(new Maintenance(state(), nodeReports).expire(now.getAsLong()));
             log.commit(Calendar.freeze(state(), now.getAsLong(), _ -> planOrHandOver(now.getAsLong()))
@@ -170,6 +174,7 @@ final class ControllerLeader {
     }
 
     private void agree() throws ExecutionException, InterruptedException, TimeoutException {
+        storeCheck.watch(state().schedule().store(), state().progress());
         log.commit(storeCheck
                 .takeForgottenMinute(state().progress())
                 .flatMap(minute -> Calendar.noticeRollback(state(), minute, 0)));
@@ -234,6 +239,7 @@ final class ControllerLeader {
                 diagnosis.leaderlessShards(),
                 reportAges.oldestSeconds(state().topology().roster().nodes(), steadyMillis()),
                 diagnosis.problems(),
+                null,
                 null);
         return new ShrunkGroups(
                         state().topology(),

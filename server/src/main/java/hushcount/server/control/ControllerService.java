@@ -31,6 +31,7 @@ import hushcount.server.peer.Peers;
 import hushcount.server.raft.RaftHost;
 import hushcount.server.raft.Replica;
 import hushcount.server.raft.ReplicaStatus;
+import hushcount.server.settings.Settings;
 import hushcount.server.view.ClusterClock;
 import hushcount.server.view.Roster;
 import hushcount.server.view.TestClock;
@@ -163,9 +164,12 @@ public final class ControllerService implements AutoCloseable {
         return local != null && WORKING.contains(local.status().role());
     }
 
-    public boolean leads() {
-        Replica local = replica;
-        return local != null && local.isLeader();
+    /** The settings as last ordered, if this node leads. */
+    public Optional<Settings> ledSettings() {
+        return Optional.ofNullable(replica)
+                .filter(Replica::isLeader)
+                .map(_ -> machine.state())
+                .map(state -> state.policy().settings());
     }
 
     /** Lets the leader's node, which backs the cluster up, add to each status how that goes. */
@@ -338,7 +342,8 @@ public final class ControllerService implements AutoCloseable {
     }
 
     private CompletableFuture<byte[]> offload(Protocol.Offload order) {
-        return ask(leader -> leader.carryOut("", admin -> new StoreOrders(admin.state()).offload(order)));
+        return ask(leader ->
+                leader.carryOut("", admin -> new StoreOrders(admin.state(), admin.nodeReports()).offload(order)));
     }
 
     private CompletableFuture<byte[]> backUp() {

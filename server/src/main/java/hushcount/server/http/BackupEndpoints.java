@@ -31,7 +31,8 @@ record BackupEndpoints(DayBackups backups) {
                 headers.get(DayBackups.KEY_HEADER),
                 exchange.token(),
                 Boolean.parseBoolean(headers.get(DayBackups.KEEP_TOKEN_HEADER)),
-                Boolean.parseBoolean(headers.get(DayBackups.IN_STORE_HEADER)));
+                Boolean.parseBoolean(headers.get(DayBackups.IN_STORE_HEADER)),
+                Boolean.parseBoolean(headers.get(DayBackups.DAY_NAMED_HEADER)));
         exchange.reply().json(backups.restore(upload, exchange.body(MOST_MEBIBYTES, 0)));
     }
 }

@@ -190,7 +190,7 @@ public final class Services implements AutoCloseable {
                     data.resolve("store-upload"),
                     anyCell,
                     link,
-                    controller::leads,
+                    controller::ledSettings,
                     counter,
                     backups,
                     buckets,

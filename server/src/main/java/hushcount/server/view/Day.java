@@ -55,7 +55,7 @@ public record Day(
      * OPEN               EMPTY      it is abandoned before its first release
      * CLOSED             OFFLOADED  the object store is known to hold it, and the nodes need no longer keep it
      * OFFLOADED          CLOSED     the nodes are to keep it again
-     * CLOSED, OFFLOADED  CLOSED     it is cut back to what the counters have saved, or a backup restores its lost end
+     * CLOSED, OFFLOADED  CLOSED     it is cut back to what the counters or the store have, or a backup restores its lost end
      * CLOSED, OFFLOADED  EMPTY      it is cut back, and the counters have saved none of it
      * EMPTY, no record   CLOSED     a backup restores it
      * any but OPEN       no record  it has expired, and no counter needs its file

@@ -141,6 +141,12 @@ public record Progress(
         return testClockMillis == 0 ? machine.currentTimeMillis() : testClockMillis;
     }
 
+    /** With an earlier publication as the newest. The later ones count as lost. */
+    public Progress endingAt(Publication last) {
+        return new Progress(
+                last, nextMinute, durableMinute, testClockMillis, accountedMinute(), holds, agreed, salting);
+    }
+
     public Progress withTestClock(long millis) {
         return new Progress(published, nextMinute, durableMinute, millis, lostThroughMinute, holds, agreed, salting);
     }

@@ -10,6 +10,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param catalogue null until one is stored
  * @param store that of the settings, for all nodes to know; null if there is none
  * @param lateness that of the settings, by which nodes erase until a day has its plan; null while it is the newest plan's, and at level 4
+ * @param writer null at level 4, and until a cluster that is not halted has a store
  */
 public record Schedule(
         long version,
@@ -36,7 +38,8 @@ public record Schedule(
         LostDays lost,
         @Nullable StoredCatalogue catalogue,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable StoreSettings store,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Duration lateness) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Duration lateness,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable StoreWriter writer) {
     /** Days that follow each other under the same parameters. */
     public record Spending(int firstDay, int lastDay, Parameters parameters) {}
 
@@ -47,29 +50,24 @@ public record Schedule(
 
     /** One in which no day has expired. */
     public Schedule(long version, int firstMinute, int firstRetainedDay, List<Day> days) {
-        this(version, firstMinute, firstRetainedDay, days, List.of(), List.of(), LostDays.NONE, null, null, null);
+        this(version, firstMinute, firstRetainedDay, days, List.of(), List.of(), LostDays.NONE, null, null, null, null);
     }
 
     /** The next version, with other days. */
     public Schedule withDays(int first, List<Day> changed) {
-        return new Schedule(
-                version + 1,
-                first,
-                firstRetainedDay,
-                changed,
-                expired,
-                unrecordedDays,
-                lost,
-                catalogue,
-                store,
-                lateness);
+        return edited(next -> {
+            next.firstMinute = first;
+            next.days = changed;
+        });
     }
 
     /** The next version, with another account of the past. */
     public Schedule withPast(List<Spending> spent, IntStream unrecorded) {
         List<Integer> inOrder = unrecorded.distinct().sorted().boxed().toList();
-        return new Schedule(
-                version + 1, firstMinute, firstRetainedDay, days, spent, inOrder, lost, catalogue, store, lateness);
+        return edited(next -> {
+            next.expired = spent;
+            next.unrecordedDays = inOrder;
+        });
     }
 
     /** The next version, with this in place of the day of its number. */
@@ -82,45 +80,27 @@ public record Schedule(
     }
 
     public Schedule with(StoredCatalogue stored) {
-        return new Schedule(
-                version + 1,
-                firstMinute,
-                firstRetainedDay,
-                days,
-                expired,
-                unrecordedDays,
-                lost,
-                stored,
-                store,
-                lateness);
+        return edited(next -> next.catalogue = stored);
     }
 
+    /** A takeover holds only for the folder that it was ordered for, and days stay away from the nodes only by the settings' leave. */
     public Schedule withStore(@Nullable StoreSettings changed) {
-        return new Schedule(
-                version + 1,
-                firstMinute,
-                firstRetainedDay,
-                days,
-                expired,
-                unrecordedDays,
-                lost,
-                catalogue,
-                changed,
-                lateness);
+        boolean sameFolder = store != null && changed != null && store.address().equals(changed.address());
+        return edited(next -> {
+            next.store = changed;
+            next.writer = writer == null || sameFolder ? writer : writer.withGeneration(0);
+            if (changed == null || changed.localDays() == null) {
+                next.days = days.stream().map(day -> day.withOffloaded(false)).toList();
+            }
+        });
+    }
+
+    public Schedule withWriter(@Nullable StoreWriter changed) {
+        return edited(next -> next.writer = changed);
     }
 
     public Schedule withLateness(Duration changed) {
-        return new Schedule(
-                version + 1,
-                firstMinute,
-                firstRetainedDay,
-                days,
-                expired,
-                unrecordedDays,
-                lost,
-                catalogue,
-                store,
-                changed);
+        return edited(next -> next.lateness = changed);
     }
 
     /** What the days that have no plan yet will get, unless the settings change first. */
@@ -130,17 +110,7 @@ public record Schedule(
     }
 
     public Schedule with(LostDays changed) {
-        return new Schedule(
-                version + 1,
-                firstMinute,
-                firstRetainedDay,
-                days,
-                expired,
-                unrecordedDays,
-                changed,
-                catalogue,
-                store,
-                lateness);
+        return edited(next -> next.lost = changed);
     }
 
     /** The same version, in which every day knows its counter shards and its first minute. */
@@ -149,17 +119,10 @@ public record Schedule(
             return this;
         }
         List<Day> complete = days.stream().map(day -> completed(day, topology)).toList();
-        return new Schedule(
-                version,
-                firstMinute,
-                firstRetainedDay,
-                complete,
-                expired,
-                unrecordedDays,
-                lost,
-                catalogue,
-                store,
-                lateness);
+        return edited(next -> {
+            next.version = version;
+            next.days = complete;
+        });
     }
 
     /** A restore moves {@code firstMinute} back, and an abandonment moves the origin on, so either may be the one to know. */
@@ -200,23 +163,15 @@ public record Schedule(
     }
 
     public Schedule retainingFrom(int day) {
-        return new Schedule(
-                version + 1, firstMinute, day, days, expired, unrecordedDays, lost, catalogue, store, lateness);
+        return edited(next -> next.firstRetainedDay = day);
     }
 
     public Schedule withoutDaysBefore(int end) {
         List<Day> kept = days.stream().filter(day -> day.number() >= end).toList();
-        return new Schedule(
-                version + 1,
-                firstMinute,
-                firstRetainedDay,
-                kept,
-                expiredBefore(end),
-                unrecordedDays,
-                lost,
-                catalogue,
-                store,
-                lateness);
+        return edited(next -> {
+            next.days = kept;
+            next.expired = expiredBefore(end);
+        });
     }
 
     /** What {@code expired} becomes when the days before one are deleted. */
@@ -246,5 +201,45 @@ public record Schedule(
         };
         int index = Collections.binarySearch(numbers, number);
         return index < 0 ? Optional.empty() : Optional.of(days.get(index));
+    }
+
+    private Schedule edited(Consumer<Edit> change) {
+        Edit next = new Edit();
+        change.accept(next);
+        return new Schedule(
+                next.version,
+                next.firstMinute,
+                next.firstRetainedDay,
+                next.days,
+                next.expired,
+                next.unrecordedDays,
+                next.lost,
+                next.catalogue,
+                next.store,
+                next.lateness,
+                next.writer);
+    }
+
+    /** The components of the next version. */
+    private final class Edit {
+        long version = version() + 1;
+        int firstMinute = firstMinute();
+        int firstRetainedDay = firstRetainedDay();
+        List<Day> days = days();
+        List<Spending> expired = expired();
+        List<Integer> unrecordedDays = unrecordedDays();
+        LostDays lost = lost();
+
+        @Nullable
+        StoredCatalogue catalogue = catalogue();
+
+        @Nullable
+        StoreSettings store = store();
+
+        @Nullable
+        Duration lateness = lateness();
+
+        @Nullable
+        StoreWriter writer = writer();
     }
 }

@@ -60,7 +60,7 @@ public record View(long version, Topology topology, Schedule schedule, Progress 
     }
 
     /** Before a cluster's own first release, a hold, a spent budget, an unrecorded day and a closing can only come from an earlier one. */
-    private boolean mayHavePredecessor() {
+    public boolean mayHavePredecessor() {
         return progress.halted()
                 || !schedule.expired().isEmpty()
                 || !schedule.unrecordedDays().isEmpty()

@@ -121,6 +121,7 @@ final class StagedController extends StagedViews implements ControllerClient {
                         LostDays.NONE,
                         catalogue,
                         null,
+                        null,
                         null),
                 new Progress(
                         published < FIRST ? null : new Publication(published, List.of()),
@@ -154,6 +155,7 @@ final class StagedController extends StagedViews implements ControllerClient {
                         0,
                         null,
                         List.of(),
+                        null,
                         null));
     }
 

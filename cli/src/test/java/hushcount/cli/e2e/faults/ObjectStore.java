@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import software.amazon.awssdk.services.s3.S3Client;
 
 /** A real server of S3's protocol on loopback, with one bucket: SeaweedFS, whose command {@code weed} must be on the PATH. */
 final class ObjectStore implements AutoCloseable {
@@ -40,6 +41,7 @@ final class ObjectStore implements AutoCloseable {
     final String url;
     final Bucket bucket;
     private final Process server;
+    private final S3Client administrator;
 
     ObjectStore(Path work) throws IOException {
         Prerequisite.requireProgram("weed");
@@ -71,6 +73,7 @@ final class ObjectStore implements AutoCloseable {
                 .start();
         url = "s3://backups/prod?endpoint=http://127.0.0.1:" + port;
         bucket = new S3Bucket(StoreAddress.parse(url), new StoreCredentials(KEYS::get, null));
+        administrator = S3Bucket.clientFor(StoreAddress.parse(url), new StoreCredentials(KEYS::get, null));
         if (!Eventually.holdsWithin(Cli.PATIENCE, this::takesWrites)) {
             close();
             throw new IOException("SeaweedFS did not start; see " + home);
@@ -99,6 +102,18 @@ final class ObjectStore implements AutoCloseable {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    void turnVersioningOn() {
+        administrator.putBucketVersioning(
+                request -> request.bucket("backups").versioningConfiguration(it -> it.status("Enabled")));
+    }
+
+    boolean hasVersionOf(String prefix) {
+        return !administrator
+                .listObjectVersions(request -> request.bucket("backups").prefix("prod/" + prefix))
+                .versions()
+                .isEmpty();
     }
 
     /** It then takes connections, and answers none. */

@@ -10,6 +10,8 @@ import hushcount.cli.local.LocalNode;
 import hushcount.fixtures.Lengthy;
 import hushcount.fixtures.LoopDisk;
 import hushcount.formats.Minutes;
+import hushcount.server.backup.continuous.Checkpoint;
+import hushcount.server.store.Directories;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,6 +19,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -76,6 +79,13 @@ class ObjectStoreIT {
             drill.run("admin", "give-up-days").ok();
             drill.await("the answer that it is lost", () -> drill.readStatus(lost) == 404);
             drill.assertTakesNoEvents();
+            assertThat(drill.awaitStatus("the other writer", status -> status.otherStoreWriter() != null)
+                            .settled())
+                    .isFalse();
+            assertThat(store.names("days/2026-03-06"))
+                    .as("before the takeover")
+                    .noneMatch(name -> name.contains("closed"));
+            drill.run("admin", "take-over-store").ok();
 
             drill.setClock(MIDNIGHT.plus(ofDays(1)));
             drill.playMinute();
@@ -90,6 +100,7 @@ class ObjectStoreIT {
 
     @Test
     void oldDaysLeaveTheNodesAndReadTheSame() throws IOException {
+        store.turnVersioningOn();
         try (Drill drill = start(3, "store.local_days = 1\n")) {
             drill.playMinute();
             drill.playMinute();
@@ -119,9 +130,81 @@ class ObjectStoreIT {
             drill.publishUntil(MIDNIGHT.plus(ofDays(2)));
             drill.playUntil(
                     "the expired day is deleted",
-                    _ -> store.names("counts/2026-03-05").isEmpty()
-                            && store.names("days/2026-03-05").isEmpty());
+                    _ -> !store.hasVersionOf("counts/2026-03-05") && !store.hasVersionOf("days/2026-03-05"));
             assertThat(store.names("days/2026-03-06")).hasSize(2);
+        }
+    }
+
+    @Test
+    void aDayThatHasLeftTheNodesIsBackedUpByHandAndRestoredWithoutTheStore() throws IOException {
+        try (Drill drill = start(1, "store.local_days = 1\n")) {
+            drill.playMinute();
+            drill.publishUntil(MIDNIGHT.plus(ofDays(1)));
+            drill.playUntil("the first day has left", _ -> archivesOfFirstDay(drill) == 0);
+            drill.run("admin", "backup", "by-hand", "--day", "2026-03-05").ok();
+
+            store.pause();
+            drill.run("admin", "restore", "by-hand").ok();
+            drill.restartAll(_ -> {});
+            drill.awaitSettled();
+            drill.assertUnchanged();
+            apply(drill, "").ok();
+        }
+    }
+
+    @Test
+    void aStoreThatIsOneReleaseBehindGivesBackTheRestOfALostShard() throws IOException {
+        try (Drill drill = start(1, "")) {
+            drill.playMinute();
+            drill.publishUntil(MIDNIGHT);
+            drill.playMinute();
+            drill.playMinute();
+            awaitBackup(drill);
+            Instant lost = drill.now();
+            Files.delete(drill.node("n1").directory().storeCredentials());
+            drill.playMinute();
+            drill.restartAll(node -> {
+                drill.saveFolder(node);
+                drill.putFolderBack(node);
+            });
+            drill.awaitWithheld("are copies");
+            drill.run("admin", "abandon-day").ok();
+            Path shard = drill.node("n1").directory().data().resolve("counter/7/2026-03-06.archive");
+            drill.await("the day's archive", () -> Files.exists(shard));
+            drill.restartAll(node -> {
+                Directories.deleteTree(shard.getParent());
+                ObjectStore.giveCredentials(node);
+            });
+            drill.awaitStatus("the loss", status -> status.problems().toString().contains("no node that is up holds"));
+
+            assertThat(operator(drill, "restore", store.url).ok())
+                    .contains("up to " + lost.minus(ofMinutes(1)) + ", is restored");
+            drill.assertUnchanged(START, lost.minus(ofMinutes(1)));
+            assertThat(drill.readStatus(lost)).isEqualTo(503);
+        }
+    }
+
+    @Test
+    void aSecondLossRestoresTheAbandonedDayAndChoosesNoHistoryUnasked() throws IOException {
+        try (Drill drill = start(1, "")) {
+            String confirm = "--confirm=restore,abandon-day,give-up-days,take-over-store";
+            drill.playMinute();
+            awaitBackup(drill);
+            loseEveryMachine(drill);
+            operator(drill, "recover", confirm).ok();
+            drill.await(
+                    "the closed day alone",
+                    () -> store.names("days/").stream().allMatch(name -> name.contains("closed")));
+            loseEveryMachine(drill);
+            operator(drill, "recover", confirm).ok();
+            drill.assertUnchanged();
+
+            Checkpoint own = Checkpoint.listIn(store.bucket).last();
+            store.bucket.put(new Checkpoint(own.minute() + 1, "0123456789ab", true).planName(), new byte[1]);
+            Cli.Run unasked = operator(drill, "restore", store.url);
+            unasked.failsWith("parts failed");
+            assertThat(unasked.err()).contains(own.history(), "0123456789ab", "--history");
+            operator(drill, "restore", store.url, "--history", own.history()).ok();
         }
     }
 
@@ -186,8 +269,9 @@ class ObjectStoreIT {
             drill.restartAll(_ -> disk.putImageBack(image));
             drill.awaitWithheld("rolled back");
             drill.assertTakesNoEvents();
-            operator(drill, "recover", "--confirm=abandon-day,restore,give-up-days")
+            operator(drill, "recover", "--confirm=abandon-day,restore,give-up-days,take-over-store")
                     .ok();
+            drill.awaitSettled();
             drill.assertUnchanged();
             assertThat(drill.run("admin", "token", "list").ok()).contains("late");
         }
@@ -261,8 +345,10 @@ class ObjectStoreIT {
                 Files.writeString(work.resolve("settings.toml"), Drill.NOISY + moreSettings));
     }
 
-    private Cli.Run operator(Drill drill, String command, String argument) {
+    private Cli.Run operator(Drill drill, String... command) {
         return ObjectStore.withCredentials(Cli.in(work))
-                .run("admin", command, argument, "--dir", drill.cluster.directory());
+                .run(Stream.of(List.of("admin"), List.of(command), List.of("--dir", drill.cluster.directory()))
+                        .flatMap(List::stream)
+                        .toArray());
     }
 }

@@ -4,6 +4,8 @@ import hushcount.formats.Minutes;
 import hushcount.server.bucket.Bucket;
 import java.io.IOException;
 import java.time.Instant;
+import java.time.LocalDate;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.Locale;
 import java.util.NavigableSet;
@@ -19,7 +21,7 @@ import java.util.regex.Pattern;
  * @param closed whether the day ended with that release
  */
 public record Checkpoint(int minute, String history, boolean closed) implements Comparable<Checkpoint> {
-    static final String FOLDER = "days/";
+    public static final String FOLDER = "days/";
     private static final Pattern PLAN = Pattern.compile(
             FOLDER + "(\\d{4}-\\d\\d-\\d\\d)\\.(\\p{XDigit}+)\\.(\\d\\d)(\\d\\d)\\.(open|closed)\\.plan");
     private static final Comparator<Checkpoint> ORDER = Comparator.comparingInt(Checkpoint::minute)
@@ -31,9 +33,13 @@ public record Checkpoint(int minute, String history, boolean closed) implements 
         return listIn(bucket, "");
     }
 
-    static NavigableSet<Checkpoint> listIn(Bucket bucket, String dayName) throws IOException {
+    public static NavigableSet<Checkpoint> listIn(Bucket bucket, String dayName) throws IOException {
+        return among(bucket.list(FOLDER + dayName).keySet());
+    }
+
+    public static NavigableSet<Checkpoint> among(Collection<String> objectNames) {
         NavigableSet<Checkpoint> found = new TreeSet<>();
-        for (String name : bucket.list(FOLDER + dayName).keySet()) {
+        for (String name : objectNames) {
             Matcher parts = PLAN.matcher(name);
             if (parts.matches()) {
                 Instant time = Instant.parse("%sT%s:%s:00Z".formatted(parts.group(1), parts.group(3), parts.group(4)));
@@ -64,18 +70,17 @@ public record Checkpoint(int minute, String history, boolean closed) implements 
         return Minutes.formatDay(day) + "." + history;
     }
 
+    static int dayOf(String dayName) {
+        return Math.toIntExact(
+                LocalDate.parse(dayName.substring(0, dayName.indexOf('.'))).toEpochDay());
+    }
+
     public String planName() {
         return name() + ".plan";
     }
 
     String indexName() {
         return name() + ".index";
-    }
-
-    /** The plan goes last, since only plans are listed when an interrupted deletion is repeated. */
-    void deleteFrom(Bucket bucket) throws IOException {
-        bucket.delete(indexName());
-        bucket.delete(planName());
     }
 
     private String name() {

@@ -2,65 +2,105 @@ package hushcount.server.backup.continuous;
 
 import hushcount.formats.Minutes;
 import hushcount.rpc.RpcException;
-import hushcount.server.control.link.ControllerLink;
-import hushcount.server.control.orders.Protocol;
 import hushcount.server.view.Day;
 import hushcount.server.view.View;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableSet;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletionException;
 
-/** The leader's care of closed days in the store: it uploads and checks them, offloads the old ones, and deletes the expired. For one thread. */
+/** The leader's care of closed days in the store: it uploads and checks them, and gives the {@link Sweeper} its proofs. For one thread. */
 final class ClosedDays {
+    private interface Step {
+        void run() throws IOException;
+    }
+
     private final DayUpload uploads;
-    private final ControllerLink controller;
+    private final Sweeper.Offloading nodes;
+
     /** The days whose pieces are looked for in every round, until all are there. */
     private final Set<Integer> doubted = new TreeSet<>();
 
+    /** Files that have the right sizes, and did not read back. */
+    private final Set<StoredFile> damaged = new HashSet<>();
+
     private int lastDoubtedDay;
     private int minuteOfLastDoubt;
+    private volatile List<String> unknownDays = List.of();
 
-    ClosedDays(DayUpload uploads, ControllerLink controller) {
+    ClosedDays(DayUpload uploads, Sweeper.Offloading nodes) {
         this.uploads = uploads;
-        this.controller = controller;
+        this.nodes = nodes;
     }
 
     /** One day's failure keeps no other from its turn. A halted cluster may have forgotten much, so it writes and deletes nothing. */
     void bringUpToDate(Round round) throws IOException {
-        View view = round.view();
+        if (round.view().progress().halted()) {
+            return;
+        }
         NavigableSet<Checkpoint> listed = Checkpoint.listIn(round.bucket());
-        doubtNextDay(view);
-        List<Day> lacking = new ArrayList<>();
-        Set<Integer> offloaded = new TreeSet<>();
-        for (Day day : retainedDays(view)) {
-            StoredDay stored = new StoredDay(round.bucket(), day);
-            Checkpoint last = stored.checkpointAt(Objects.requireNonNull(day.closing()));
-            boolean mayLeave = mayLeaveTheNodes(day, round);
-            boolean needsCheck = doubted.contains(day.number()) || (mayLeave && !day.offloaded());
-            if (!listed.contains(last) || (needsCheck && !stored.isWhole(last))) {
-                lacking.add(day);
-                continue;
-            }
-            doubted.remove(day.number());
+        doubtNextDay(round.view());
+        List<String> failures = new ArrayList<>();
+        Sweeper sweeper = new Sweeper(round);
+        attempt("the retention is not noted", failures, sweeper::noteRetention);
+        attempt("expired days are not deleted", failures, () -> unknownDays = sweeper.deleteExpired());
+        for (Day day : retainedDays(round.view())) {
+            attempt(Minutes.formatDay(day.number()) + " is not uploaded", failures, () -> careFor(day, round, listed));
+        }
+        if (!failures.isEmpty()) {
+            throw new IOException(failures.getFirst());
+        }
+    }
+
+    /** The names of the days that only the store has, as of the last round. For any thread. */
+    List<String> unknownDays() {
+        return unknownDays;
+    }
+
+    private void careFor(Day day, Round round, NavigableSet<Checkpoint> listed) throws IOException {
+        StoredDay stored = new StoredDay(round.bucket(), day);
+        Checkpoint last = stored.lastCheckpoint();
+        boolean mayLeave = mayLeaveTheNodes(day, round);
+        boolean outdoesAnother = day.givenUpShards().isEmpty()
+                && listed.headSet(last, false).reversed().stream()
+                        .takeWhile(earlier -> earlier.day() == last.day())
+                        .anyMatch(earlier -> earlier.history().equals(last.history()));
+        boolean needsReceipt = outdoesAnother || (mayLeave && !day.offloaded());
+        if (day.offloaded() && !mayLeave) {
+            nodes.set(round.settings(), day, false);
+        }
+        if (!needsReceipt && listed.contains(last) && !doubted.contains(day.number())) {
+            return;
+        }
+        doubted.add(day.number());
+        List<Integer> lacking = stored.shardsLackedBy(last, damaged);
+        if (!lacking.isEmpty()) {
+            nodes.set(round.settings(), day, false);
+            uploads.storeClosed(round, day, lacking);
+        } else if (needsReceipt || !listed.contains(last)) {
+            // No node can open the plan, so it is written afresh in place of being read back.
+            uploads.storePlan(round, day, last);
+        }
+        if (needsReceipt) {
+            StoredDay.Receipt receipt = stored.readBack(last, damaged::add);
+            Sweeper sweeper = new Sweeper(round);
             if (mayLeave) {
-                offloaded.add(day.number());
+                sweeper.offload(receipt, nodes);
             }
+            sweeper.deleteOutdoneBy(receipt);
         }
-        if (retainedDays(view).stream().anyMatch(day -> day.offloaded() != offloaded.contains(day.number()))) {
-            controller
-                    .offload(new Protocol.Offload(view.schedule().version(), offloaded))
-                    .join();
-        }
-        if (!view.progress().halted()) {
-            tidy(round, listed);
-            upload(round, lacking);
+        doubted.remove(day.number());
+    }
+
+    private static void attempt(String otherwise, List<String> failures, Step step) {
+        try {
+            step.run();
+        } catch (IOException | CompletionException e) {
+            failures.add(otherwise + " yet (" + RpcException.describe(e) + ")");
         }
     }
 
@@ -93,40 +133,5 @@ final class ClosedDays {
                 && day.number() < today - localDays
                 && !round.view().mayBeCounted(day.number())
                 && day.givenUpShards().isEmpty();
-    }
-
-    private void upload(Round round, List<Day> days) throws IOException {
-        List<String> failures = new ArrayList<>();
-        for (Day day : days) {
-            try {
-                uploads.store(round, day, Objects.requireNonNull(day.closing()));
-            } catch (CompletionException e) {
-                failures.add(
-                        Minutes.formatDay(day.number()) + " is not uploaded yet (" + RpcException.describe(e) + ")");
-            }
-        }
-        if (!failures.isEmpty()) {
-            throw new IOException(failures.getFirst());
-        }
-        if (!days.isEmpty()) {
-            tidy(round, Checkpoint.listIn(round.bucket()));
-        }
-    }
-
-    /** A checkpoint goes after the files that only it names, so that an interrupted deletion is taken up again. */
-    private static void tidy(Round round, NavigableSet<Checkpoint> listed) throws IOException {
-        Map<String, Checkpoint> newest = new HashMap<>();
-        listed.forEach(checkpoint -> newest.put(checkpoint.dayName(), checkpoint));
-        for (Checkpoint checkpoint : listed) {
-            Checkpoint last = Objects.requireNonNull(newest.get(checkpoint.dayName()));
-            String folder = StoredDay.folderOf(checkpoint.dayName());
-            if (checkpoint.day() < round.view().schedule().firstStoredDay()) {
-                round.bucket().deleteAll(folder);
-                checkpoint.deleteFrom(round.bucket());
-            } else if (last.closed() && !checkpoint.closed()) {
-                round.bucket().deleteAll(folder + StoredFile.LOGS);
-                checkpoint.deleteFrom(round.bucket());
-            }
-        }
     }
 }

@@ -1,29 +1,28 @@
 package hushcount.server.backup.continuous;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
-import hushcount.server.admin.DayBackups;
 import hushcount.server.admin.Status;
+import hushcount.server.backup.Offloads;
 import hushcount.server.backup.SealedBackups;
 import hushcount.server.bucket.Bucket;
 import hushcount.server.control.link.ControllerLink;
 import hushcount.server.counter.CounterService;
 import hushcount.server.identity.Genesis;
 import hushcount.server.peer.Peers;
+import hushcount.server.settings.Settings;
 import hushcount.server.settings.StoreAddress;
 import hushcount.server.settings.StoreSettings;
+import hushcount.server.view.StoreWriter;
 import hushcount.server.view.View;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,20 +32,25 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ContinuousBackup implements AutoCloseable {
     private final Environment env;
-    private final String cluster;
+
     private final ControllerLink controller;
-    private final BooleanSupplier leads;
+    private final Supplier<Optional<Settings>> ledSettings;
     private final Bucket.Opener buckets;
     private final ReleaseMarks marks;
+    private final FolderClaim claim;
     private final ShardUploader uploader;
     private final DayUpload openDay;
     private final ClosedDays closedDays;
     private final ControllerFiles controllerFiles;
     private volatile List<Chore> chores = List.of();
     private volatile @Nullable Reached reached;
+    private volatile @Nullable Rival rival;
     private boolean closed;
 
     private record Reached(StoreAddress store, int minute) {}
+
+    /** The writer that had the folder when this cluster last looked. */
+    private record Rival(StoreAddress store, int generation) {}
 
     public ContinuousBackup(
             Environment env,
@@ -54,22 +58,26 @@ public final class ContinuousBackup implements AutoCloseable {
             Path scratch,
             Peers peers,
             ControllerLink controller,
-            BooleanSupplier leads,
+            Supplier<Optional<Settings>> ledSettings,
             CounterService counter,
             SealedBackups backups,
             Bucket.Opener buckets,
             PrometheusRegistry metrics) {
         this.env = env;
-        cluster = genesis.clusterId();
+
         this.controller = controller;
-        this.leads = leads;
+        this.ledSettings = ledSettings;
         this.buckets = buckets;
         marks = new ReleaseMarks(env, genesis, buckets);
         uploader = new ShardUploader(env, peers, controller, buckets, counter::store);
-        openDay = new DayUpload(env, peers, backups);
-        closedDays = new ClosedDays(new DayUpload(env, peers, backups), controller);
-        controllerFiles = new ControllerFiles(backups, controller, scratch);
-        counter.remoteDays().takeFrom((store, day, shard) -> new StoredDay(buckets.open(store), day).find(shard));
+        claim = new FolderClaim(genesis.clusterId(), marks);
+        Offloads offloads = new Offloads(controller);
+        openDay = new DayUpload(new ShardHolders(env, peers), backups::sealedPlanOf);
+        closedDays = new ClosedDays(
+                new DayUpload(new ShardHolders(env, peers), backups::sealedPlanOf),
+                (store, day, offloaded) -> offloads.set(store, day, offloaded).join());
+        controllerFiles = new ControllerFiles(backups, controller, scratch, StoreWriter.draw(env.secureRandom()));
+        counter.remoteDays().takeFrom(new StoredDays(buckets, offloads));
         GaugeWithCallback.builder()
                 .name("hushcount_store_behind_seconds")
                 .help(
@@ -88,18 +96,35 @@ public final class ContinuousBackup implements AutoCloseable {
     }
 
     public Status addTo(Status status) {
-        Optional<StoreAddress> store = Optional.ofNullable(controller.current())
-                .map(view -> view.schedule().store())
-                .map(StoreSettings::address);
-        Reached newest = reached;
-        Status told = newest != null && store.equals(Optional.of(newest.store()))
-                ? status.withBackedUp(Instant.ofEpochMilli(Minutes.startMillis(newest.minute())))
-                : status;
+        View view = controller.current();
+        StoreSettings store = view == null ? null : view.schedule().store();
+        if (view == null || store == null) {
+            return status;
+        }
+        Optional<Integer> otherWriter = Optional.ofNullable(rival)
+                .filter(seen ->
+                        seen.store().equals(store.address()) && view.schedule().writer() != null)
+                .map(Rival::generation);
+        // No restore succeeds without the controller's file.
+        Optional<Instant> backedUp = Optional.ofNullable(reached)
+                .filter(newest ->
+                        newest.store().equals(store.address()) && controllerFiles.wereWrittenTo(store.address()))
+                .map(newest -> Instant.ofEpochMilli(Minutes.startMillis(newest.minute())));
+        Status told = status.withStore(backedUp.orElse(null), otherWriter.orElse(null));
+        return problem().map(told::withProblem).orElse(told);
+    }
+
+    private Optional<String> problem() {
+        List<String> unknown = closedDays.unknownDays();
         return chores.stream()
                 .flatMap(chore -> chore.failure().stream())
                 .findFirst()
-                .map(failure -> told.withProblem("the object store is not up to date: " + failure))
-                .orElse(told);
+                .map(failure -> "the object store is not up to date: " + failure)
+                .or(() -> unknown.stream()
+                        .findFirst()
+                        .map(oldest ->
+                                "the object store keeps %d days that the cluster lacks, from %s on: restore them, or delete their objects under days/ and counts/"
+                                        .formatted(unknown.size(), oldest)));
     }
 
     @Override
@@ -124,19 +149,27 @@ public final class ContinuousBackup implements AutoCloseable {
     private Optional<Round> nextRound() {
         View view = controller.current();
         StoreSettings store = view == null ? null : view.schedule().store();
-        return view == null || store == null || !leads.getAsBoolean()
-                ? Optional.empty()
-                : Optional.of(new Round(view, store, buckets.open(store.address())));
+        if (view == null || store == null || awaitsName(view)) {
+            return Optional.empty();
+        }
+        return ledSettings
+                .get()
+                .map(settings -> new Round(view, store, settings.retentionDays(), buckets.open(store.address())));
+    }
+
+    private static boolean awaitsName(View view) {
+        return view.schedule().writer() == null
+                && !view.topology().roster().level().admitsRelease4();
     }
 
     private void markRelease(Round round) throws IOException {
-        claim(round.bucket());
+        requireFolder(round);
         marks.record(round.bucket(), round.view().progress().settledMinute());
     }
 
     /** Keeps a cluster whose disks were put back, and which has yet to notice, from replacing newer files with its own. */
     private Round checked(Round round) throws IOException {
-        claim(round.bucket());
+        requireFolder(round);
         int marked = marks.newestIn(round.bucket());
         if (round.view().progress().hasForgotten(marked)
                 && !round.view().progress().halted()
@@ -146,18 +179,13 @@ public final class ContinuousBackup implements AutoCloseable {
         return round;
     }
 
-    private void claim(Bucket bucket) throws IOException {
-        // Listed, since a refusal of a mere look has no words.
-        if (!bucket.list(DayBackups.LABEL).containsKey(DayBackups.LABEL)) {
-            bucket.put(DayBackups.LABEL, (cluster + "\n").getBytes(UTF_8));
-        }
-        try (InputStream label = bucket.get(DayBackups.LABEL)) {
-            if (!new String(label.readNBytes(2 * cluster.length()), UTF_8)
-                    .strip()
-                    .equals(cluster)) {
-                throw new IOException(
-                        "its folder holds the backups of another cluster; name another folder in store.url");
-            }
+    private void requireFolder(Round round) throws IOException {
+        try {
+            claim.require(round);
+            rival = null;
+        } catch (FolderClaim.TakenException e) {
+            rival = new Rival(round.settings().address(), e.generation);
+            throw e;
         }
     }
 
@@ -167,7 +195,7 @@ public final class ContinuousBackup implements AutoCloseable {
         if (newest.isPresent()) {
             StoredDay stored = new StoredDay(round.bucket(), newest.get().day());
             if (!round.bucket().has(stored.checkpointAt(newest.get().proof()).planName())) {
-                openDay.store(round, newest.get().day(), newest.get().proof());
+                openDay.storeOpen(round, newest.get().day(), newest.get().proof());
             }
             noteReached(round, newest.get());
         }

@@ -6,13 +6,17 @@ import hushcount.server.backup.SealedBackups;
 import hushcount.server.bucket.Bucket;
 import hushcount.server.control.link.ControllerLink;
 import hushcount.server.control.orders.ControllerBackup;
+import hushcount.server.settings.StoreAddress;
+import hushcount.server.view.StoreWriter;
+import hushcount.server.view.View;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
-import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -21,9 +25,14 @@ final class ControllerFiles {
     private final SealedBackups backups;
     private final ControllerLink controller;
     private final Path scratch;
-    private List<Object> written = List.of();
+    private final StoreWriter thisProcess;
+    private volatile @Nullable Written written;
 
-    ControllerFiles(SealedBackups backups, ControllerLink controller, Path scratch) {
+    private record Written(StoreAddress store, ControllerFile file, JsonNode content) {}
+
+    /** @param thisProcess stands in for the cluster's name as a writer while it has none */
+    ControllerFiles(SealedBackups backups, ControllerLink controller, Path scratch, StoreWriter thisProcess) {
+        this.thisProcess = thisProcess;
         this.backups = backups;
         this.controller = controller;
         this.scratch = scratch;
@@ -35,14 +44,7 @@ final class ControllerFiles {
         if (file == null) {
             return;
         }
-        List<Object> now = List.of(
-                round.settings().address(),
-                file,
-                withoutTime(controller.backUp().join()));
-        if (!now.equals(written) || !round.bucket().has(file)) {
-            copy(file, round.bucket());
-            written = now;
-        }
+        storeController(round, file);
         String catalogue = contents.catalogue();
         if (catalogue != null && !round.bucket().has(catalogue)) {
             copy(catalogue, round.bucket());
@@ -52,6 +54,33 @@ final class ControllerFiles {
                     round.bucket().delete(older);
                 }
             }
+        }
+    }
+
+    /** For any thread. */
+    boolean wereWrittenTo(StoreAddress store) {
+        Written last = written;
+        return last != null && last.store().equals(store);
+    }
+
+    private void storeController(Round round, String usualName) throws IOException {
+        View view = controller.freshView().join();
+        if (!Objects.equals(view.schedule().writer(), round.view().schedule().writer())) {
+            return;
+        }
+        ControllerBackup backup = controller.backUp().join();
+        StoreWriter writer = Objects.requireNonNullElse(view.schedule().writer(), thisProcess);
+        Written now = new Written(
+                round.settings().address(),
+                new ControllerFile(usualName, view.version(), writer.id()),
+                withoutTime(backup));
+        Written last = written;
+        if (last == null
+                || !last.store().equals(now.store())
+                || !last.content().equals(now.content())
+                || !round.bucket().has(last.file().name())) {
+            now.file().putInto(round.bucket(), backups.seal(now.file().name(), backup));
+            written = now;
         }
     }
 

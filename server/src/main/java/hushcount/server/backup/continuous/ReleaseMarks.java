@@ -18,7 +18,7 @@ import java.util.regex.Pattern;
  * can halt the cluster, so nobody who merely writes to the bucket may be able to make one.
  */
 public final class ReleaseMarks implements OutsideWitness {
-    private static final String FOLDER = "witness/";
+    static final String FOLDER = "witness/";
     private static final Pattern NAME = Pattern.compile(FOLDER + "(\\d{1,9})\\..*");
 
     private final Environment env;

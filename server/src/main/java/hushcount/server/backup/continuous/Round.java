@@ -4,5 +4,9 @@ import hushcount.server.bucket.Bucket;
 import hushcount.server.settings.StoreSettings;
 import hushcount.server.view.View;
 
-/** What one turn of a {@link Chore} works on. */
-record Round(View view, StoreSettings settings, Bucket bucket) {}
+/**
+ * What one turn of a {@link Chore} works on.
+ *
+ * @param retentionDays as last ordered; 0 keeps all days
+ */
+record Round(View view, StoreSettings settings, int retentionDays, Bucket bucket) {}

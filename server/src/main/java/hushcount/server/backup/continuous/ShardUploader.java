@@ -37,7 +37,7 @@ final class ShardUploader implements AutoCloseable {
 
     /**
      * @param closed asks for the day's archive
-     * @param indexed the shard's file in the day's newest checkpoint, which must stay whole
+     * @param indexed the shard's file in the day's newest checkpoint, which must stay whole. Of a closed day, the one that is to be replaced.
      */
     record Request(
             StoreAddress store,
@@ -141,6 +141,7 @@ final class ShardUploader implements AutoCloseable {
         boolean continues = before != null
                 && before.lineage().equals(saved.lineage())
                 && before.store().equals(request.store())
+                && !(request.closed() && before.versions().getLast().equals(request.indexed()))
                 && stored.stillHas(before.versions().getLast());
         List<StoredFile> versions = new ArrayList<>(
                 continues ? Objects.requireNonNull(before).versions() : List.of(emptyFile(slot, saved)));

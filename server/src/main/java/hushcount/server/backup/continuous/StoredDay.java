@@ -3,9 +3,9 @@ package hushcount.server.backup.continuous;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import hushcount.formats.Json;
-import hushcount.formats.Minutes;
 import hushcount.server.bucket.Bucket;
 import hushcount.server.counter.copy.RemoteDays;
+import hushcount.server.counter.file.DamageException;
 import hushcount.server.identity.Token;
 import hushcount.server.store.AuthenticatedStream;
 import hushcount.server.view.Day;
@@ -17,11 +17,16 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * One day's counts in the store. They are encrypted under the day's secret, so that nodes can read an offloaded day for as long as
@@ -35,6 +40,25 @@ final class StoredDay {
         static final int VERSION = 1;
     }
 
+    /** Proof that the store holds every counter shard of the day up to a checkpoint. Only this class gives one out. */
+    static final class Receipt {
+        private final Day day;
+        private final Checkpoint checkpoint;
+
+        private Receipt(Day day, Checkpoint checkpoint) {
+            this.day = day;
+            this.checkpoint = checkpoint;
+        }
+
+        Day day() {
+            return day;
+        }
+
+        Checkpoint checkpoint() {
+            return checkpoint;
+        }
+    }
+
     private final Bucket bucket;
     private final Day day;
     private final String history;
@@ -43,9 +67,16 @@ final class StoredDay {
     StoredDay(Bucket bucket, Day day) {
         this.bucket = bucket;
         this.day = day;
-        String secret = day.plan().secret().hex();
-        history = Token.hash("history " + secret).substring(0, HISTORY_DIGITS);
-        cipher = new AuthenticatedStream(("object store " + secret).getBytes(UTF_8));
+        history = historyOf(day);
+        cipher = new AuthenticatedStream(("object store " + day.plan().secret().hex()).getBytes(UTF_8));
+    }
+
+    static String nameOf(Day day) {
+        return Checkpoint.dayName(day.number(), historyOf(day));
+    }
+
+    private static String historyOf(Day day) {
+        return Token.hash("history " + day.plan().secret().hex()).substring(0, HISTORY_DIGITS);
     }
 
     static String folderOf(String dayName) {
@@ -56,6 +87,11 @@ final class StoredDay {
         return new Checkpoint(release.minute(), history, day.closed());
     }
 
+    /** Of a closed day. */
+    Checkpoint lastCheckpoint() {
+        return checkpointAt(Objects.requireNonNull(day.closing()));
+    }
+
     NavigableSet<Checkpoint> checkpoints() throws IOException {
         return Checkpoint.listIn(bucket, name());
     }
@@ -64,7 +100,13 @@ final class StoredDay {
         put(checkpoint.indexName(), Json.write(new Index(Index.VERSION, files)));
     }
 
-    Map<Integer, StoredFile> filesOf(Checkpoint checkpoint) throws IOException {
+    /** The store has just checked the new pieces' bytes, and listed the older ones. Reading a log back each minute would cost too much. */
+    Receipt writeOpen(Checkpoint checkpoint, Map<Integer, StoredFile> justUploaded) throws IOException {
+        write(checkpoint, justUploaded);
+        return new Receipt(day, checkpoint);
+    }
+
+    private Map<Integer, StoredFile> filesOf(Checkpoint checkpoint) throws IOException {
         ByteArrayOutputStream json = new ByteArrayOutputStream();
         get(checkpoint.indexName(), json);
         return Json.read(json.toByteArray(), Index.class).files();
@@ -85,14 +127,44 @@ final class StoredDay {
         bucket.delete(nameOf(piece));
     }
 
-    /** Whether the store lists every piece of the archive of every shard that was not given up. */
-    boolean isWhole(Checkpoint closed) throws IOException {
+    /** Those that were not given up, and whose archive has a piece that is not listed or is known to be damaged. */
+    List<Integer> shardsLackedBy(Checkpoint closed, Set<StoredFile> damaged) throws IOException {
         Map<Integer, StoredFile> files = soundFilesOf(closed);
         Map<String, Long> sizes = bucket.list(folderOf(name()) + StoredFile.ARCHIVES);
         return IntStream.range(0, day.counterShards())
                 .filter(shard -> !day.givenUpShards().contains(shard))
-                .mapToObj(files::get)
-                .allMatch(file -> file != null && isListed(file, sizes));
+                .filter(shard -> {
+                    StoredFile file = files.get(shard);
+                    return file == null || damaged.contains(file) || !isListed(file, sizes);
+                })
+                .boxed()
+                .toList();
+    }
+
+    /** Reads every byte of every shard. Throws unless all are sound, once it has passed on each file that is not. */
+    Receipt readBack(Checkpoint checkpoint, Consumer<StoredFile> damaged) throws IOException {
+        int sound = 0;
+        for (StoredFile file : filesOf(checkpoint).values()) {
+            if (readsBack(file)) {
+                sound++;
+            } else {
+                damaged.accept(file);
+            }
+        }
+        if (sound < day.counterShards()) {
+            throw new IOException(
+                    "the store's copy of " + (day.counterShards() - sound) + " counter shards is damaged");
+        }
+        return new Receipt(day, checkpoint);
+    }
+
+    private boolean readsBack(StoredFile file) throws IOException {
+        try {
+            copy(file, OutputStream.nullOutputStream());
+            return true;
+        } catch (DamageException e) {
+            return false;
+        }
     }
 
     private boolean isListed(StoredFile file, Map<String, Long> sizes) {
@@ -110,26 +182,53 @@ final class StoredDay {
         }
     }
 
-    /** From the checkpoint of the day's last release, or else from a later one, which holds that release too. */
-    RemoteDays.RemoteFile find(int shard) throws IOException {
-        Checkpoint exact = checkpointAt(Objects.requireNonNull(day.closing()));
-        NavigableSet<Checkpoint> all = checkpoints();
-        StoredFile file = all.isEmpty() || all.last().minute() < exact.minute()
-                ? null
-                : filesOf(all.contains(exact) ? exact : all.last()).get(shard);
-        if (file == null) {
-            throw new IOException(
-                    "the object store lacks counter shard " + shard + " of " + Minutes.formatDay(day.number()));
-        }
-        return new RemoteDays.RemoteFile(file.bytes(), file.archive(), out -> {
-            for (StoredFile.Piece piece : file.pieces()) {
-                try {
-                    get(nameOf(piece), out);
-                } catch (AuthenticatedStream.BrokenSealException e) {
-                    throw new IOException("the store's object " + nameOf(piece) + " is damaged", e);
-                }
+    /** Whether a checkpoint has a sound file of the shard that reaches the day's last release. */
+    boolean holds(int shard) throws IOException {
+        for (StoredFile file : indexedFilesOf(shard)) {
+            if (readsBack(file)) {
+                return true;
             }
-        });
+        }
+        return false;
+    }
+
+    /** Every file of the shard that may reach the day's last release, the likeliest first. */
+    List<RemoteDays.RemoteFile> find(int shard) throws IOException {
+        List<StoredFile> indexed = indexedFilesOf(shard);
+        Map<String, Long> sizes = bucket.list(folderOf(name()) + StoredFile.ARCHIVES + shard + ".");
+        Stream<StoredFile> others = StoredFile.archivesAmong(shard, sizes.keySet()).stream()
+                .filter(file -> isListed(file, sizes)
+                        && indexed.stream().noneMatch(known -> known.id().equals(file.id())));
+        return Stream.concat(indexed.stream(), others)
+                .map(file -> new RemoteDays.RemoteFile(file.bytes(), file.archive(), out -> copy(file, out)))
+                .toList();
+    }
+
+    /** From the checkpoint of the last release, whose plan nodes do not need, and from any other that holds that release too. */
+    private List<StoredFile> indexedFilesOf(int shard) throws IOException {
+        Checkpoint exact = lastCheckpoint();
+        Set<Checkpoint> reaching = new LinkedHashSet<>(List.of(exact));
+        checkpoints().reversed().stream()
+                .filter(other -> other.minute() >= exact.minute())
+                .forEach(reaching::add);
+        List<StoredFile> files = new ArrayList<>();
+        for (Checkpoint checkpoint : reaching) {
+            StoredFile file = soundFilesOf(checkpoint).get(shard);
+            if (file != null && stillHas(file)) {
+                files.add(file);
+            }
+        }
+        return files;
+    }
+
+    private void copy(StoredFile file, OutputStream out) throws IOException {
+        for (StoredFile.Piece piece : file.pieces()) {
+            try {
+                get(nameOf(piece), out);
+            } catch (AuthenticatedStream.BrokenSealException e) {
+                throw new DamageException("the store's object " + nameOf(piece) + " is damaged");
+            }
+        }
     }
 
     private String name() {

@@ -1,7 +1,12 @@
 package hushcount.server.backup.continuous;
 
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 
 /**
@@ -19,6 +24,19 @@ record StoredFile(int shard, String id, boolean archive, long bytes, String node
     static final String ARCHIVES = "archives/";
 
     record Piece(String name, long offset, int bytes) {}
+
+    /** The archives that these pieces belong to, for when their index is lost. One whose upload was broken off is among them. */
+    static List<StoredFile> archivesAmong(int shard, Collection<String> pieceNames) {
+        Pattern piece = Pattern.compile(".*/" + ARCHIVES + shard + "\\.(\\w+)\\.\\d+\\.(\\d{1,9})");
+        Map<String, Long> bytesById = new TreeMap<>();
+        pieceNames.stream()
+                .map(piece::matcher)
+                .filter(Matcher::matches)
+                .forEach(name -> bytesById.merge(name.group(1), Long.parseLong(name.group(2)), Long::sum));
+        return bytesById.entrySet().stream()
+                .map(file -> new StoredFile(shard, file.getKey(), true, file.getValue(), ""))
+                .toList();
+    }
 
     StoredFile grownTo(long length) {
         return new StoredFile(shard, id, archive, length, node);

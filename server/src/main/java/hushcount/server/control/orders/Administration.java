@@ -90,7 +90,8 @@ public record Administration(
             case AdminRequest.GiveUpDays() -> giveUpDays();
             case AdminRequest.DeclareLost(int shard, String survivor) -> declareLost(shard, survivor);
             case AdminRequest.DeclareMoved() -> declareMoved();
-            case AdminRequest.SkipStoreCheck() -> new StoreOrders(state).skipCheck();
+            case AdminRequest.SkipStoreCheck() -> new StoreOrders(state, nodeReports).skipCheck();
+            case AdminRequest.TakeOverStore(int from) -> new StoreOrders(state, nodeReports).takeOver(from);
             case AdminRequest.Claim _ -> claim();
             case AdminRequest.Begin() -> begin();
             case AdminRequest.AbandonDay(LocalDate day) -> abandon(day);
@@ -110,6 +111,9 @@ public record Administration(
     public Decision restore(Protocol.Restoration order) {
         ClosedDay backup = order.day();
         String day = Minutes.formatDay(backup.day().number());
+        if (order.shardsAreIn() && backup.longerIn(state.schedule()).isPresent()) {
+            return new StoreOrders(state, nodeReports).cutBackTo(backup);
+        }
         ControllerState next = backup.restoreInto(state);
         if (backup.replacesClosingIn(state) && !order.shardsAreIn()) {
             throw new Refusal(
@@ -339,11 +343,10 @@ public record Administration(
     }
 
     private Decision begin() {
-        Progress begun = state.progress().without(Progress.Hold.UNBEGUN);
-        if (begun.halted()) {
+        if (state.progress().without(Progress.Hold.UNBEGUN).halted()) {
             throw new Refusal(409, "The cluster is halted for another reason, which `hushcount status` gives.");
         }
-        return new Decision(state.progress().halted() ? state.with(begun) : state, "begin", Map.of("begun", true));
+        return new Decision(state.progress().halted() ? Calendar.begin(state) : state, "begin", Map.of("begun", true));
     }
 
     private Decision declareMoved() {
@@ -483,7 +486,7 @@ public record Administration(
         } catch (IllegalArgumentException e) {
             throw new Refusal(400, String.valueOf(e.getMessage()));
         }
-        new StoreOrders(state).requireNoDayIsLeftBehind(settings);
+        new StoreOrders(state, nodeReports).requireNoDayIsLeftBehind(settings);
         Policy old = state.policy();
         Instant changed =
                 Instant.ofEpochMilli(Math.max(nowMillis, old.settingsChanged().toEpochMilli() + 1));

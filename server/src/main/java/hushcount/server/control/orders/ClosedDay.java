@@ -7,7 +7,7 @@ import hushcount.server.control.release.Retention;
 import hushcount.server.control.state.ControllerState;
 import hushcount.server.view.Day;
 import hushcount.server.view.LostDays;
-import hushcount.server.view.Progress;
+import hushcount.server.view.Publication;
 import hushcount.server.view.Schedule;
 import java.util.Comparator;
 import java.util.List;
@@ -54,7 +54,7 @@ public record ClosedDay(Day day, int firstMinute) {
         if (known.isPresent() && hasReleasesOf(known.get())) {
             return retaining;
         }
-        if (known.isPresent() && !holdsLostEndOf(known.get(), state.progress())) {
+        if (known.isPresent() && !isStartOf(known.get(), day)) {
             throw new Refusal(409, "The cluster has other releases of " + name + " than this backup, and they stand.");
         }
         List<Day> days = Stream.concat(
@@ -71,6 +71,15 @@ public record ClosedDay(Day day, int firstMinute) {
         }
         // A cluster that was created again has only the shards that it began with.
         return CounterPlanner.grow(retaining, day.counterShards()).with(next);
+    }
+
+    public Publication closing() {
+        return Objects.requireNonNull(day.closing());
+    }
+
+    /** The cluster's record of this day, if that has the same plan and a later end. */
+    public Optional<Day> longerIn(Schedule schedule) {
+        return schedule.day(day.number()).filter(known -> known.state().isArchived() && isStartOf(day, known));
     }
 
     /** The erased days after it stop being past the retention, and backups may hold them too. */
@@ -104,14 +113,10 @@ public record ClosedDay(Day day, int firstMinute) {
         return known.plan().asFrozen().equals(day.plan().asFrozen()) && Objects.equals(known.closing(), day.closing());
     }
 
-    /**
-     * Whether the cluster lost what came after its last release of this day, and the backup has more. It cannot know how much: the
-     * survivor of a lost controller has seen none of it.
-     */
-    private boolean holdsLostEndOf(Day known, Progress progress) {
-        int kept = Objects.requireNonNull(known.closing()).minute();
-        return known.plan().asFrozen().equals(day.plan().asFrozen())
-                && kept < Objects.requireNonNull(day.closing()).minute()
-                && kept < progress.lostThroughMinute();
+    /** Only the archives can prove it, since they hold the digests of both ends. */
+    private static boolean isStartOf(Day shorter, Day longer) {
+        return shorter.plan().asFrozen().equals(longer.plan().asFrozen())
+                && Objects.requireNonNull(shorter.closing()).minute()
+                        < Objects.requireNonNull(longer.closing()).minute();
     }
 }

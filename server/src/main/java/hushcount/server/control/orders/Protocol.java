@@ -24,7 +24,8 @@ public final class Protocol {
     /**
      * It is no {@link AdminRequest}, since only a node that has opened a backup may vouch for a day.
      *
-     * @param shardsAreIn each counter shard was seen to have two archives that reach the day's last release
+     * @param shardsAreIn each counter shard was seen to have two archives that reach the day's last release. If the cluster has
+     *     more of the day, the object store was seen to have the shards that are lost.
      */
     public record Restoration(String operator, ClosedDay day, boolean shardsAreIn) {}
 

@@ -1,16 +1,96 @@
 package hushcount.server.control.orders;
 
+import hushcount.formats.Minutes;
+import hushcount.server.admin.DayRuns;
+import hushcount.server.admin.NodeReport;
 import hushcount.server.admin.Refusal;
 import hushcount.server.control.orders.Administration.Decision;
+import hushcount.server.control.reports.NodeReports;
 import hushcount.server.control.state.ControllerState;
 import hushcount.server.settings.Settings;
 import hushcount.server.view.Day;
+import hushcount.server.view.LostDays;
 import hushcount.server.view.Schedule;
+import hushcount.server.view.StoreWriter;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Decides what concerns the object store. The methods throw {@link Refusal}. */
-public record StoreOrders(ControllerState state) {
+public record StoreOrders(ControllerState state, NodeReports nodeReports) {
+    /** A claim's name has nine digits for it. */
+    private static final int LAST_GENERATION = 999_999_999;
+
+    /** A halted cluster may be a copy, or may have been put back, so it gets no name until it goes on. */
+    public Optional<ControllerState> nameWriter(Supplier<? extends RandomGenerator> random) {
+        Schedule old = state.schedule();
+        return old.store() == null
+                        || old.writer() != null
+                        || state.progress().halted()
+                        || state.topology().roster().level().admitsRelease4()
+                ? Optional.empty()
+                : Optional.of(state.with(old.withWriter(StoreWriter.draw(random.get()))));
+    }
+
+    Decision takeOver(int from) {
+        StoreWriter own = state.schedule().writer();
+        if (from < 0 || from >= LAST_GENERATION) {
+            throw new Refusal(400, "from must be the other_store_writer of the status.");
+        }
+        if (own == null || state.schedule().store() == null || state.progress().halted()) {
+            throw new Refusal(
+                    409,
+                    "Only a cluster that has a store, is not halted and has finalized its upgrade can take a folder over.");
+        }
+        return new Decision(
+                own.generation() > from ? state : state.with(state.schedule().withWriter(own.withGeneration(from + 1))),
+                "take-over-store",
+                Map.of("taken_over", true));
+    }
+
+    /** Ends a day with the backup's last release. The later minutes stay in doubt, since another backup may have them. */
+    Decision cutBackTo(ClosedDay backup) {
+        Schedule old = state.schedule();
+        Day longer = backup.longerIn(old).orElseThrow();
+        String name = Minutes.formatDay(longer.number());
+        if (state.progress().halted()
+                || state.view().mayBeCounted(longer.number())
+                || IntStream.range(0, longer.counterShards()).noneMatch(shard -> isLost(longer, shard))) {
+            throw new Refusal(
+                    409,
+                    "The nodes may have more of " + name
+                            + " than this backup. Bring the silent ones back or drain them, end any halt, and restore again.");
+        }
+        ControllerState next = state.with(old.with(backup.day())
+                .with(old.lost().and(LostDays.between(longer.number(), longer.number() + 1))));
+        return new Decision(
+                Objects.equals(state.progress().published(), longer.closing())
+                        ? next.with(state.progress().endingAt(backup.closing()))
+                        : next,
+                "restore " + name + ", losing the releases after "
+                        + Minutes.format(backup.closing().minute()),
+                Map.of("restored", name));
+    }
+
+    private boolean isLost(Day day, int shard) {
+        return day.givenUpShards().contains(shard)
+                || holdersOf(shard)
+                        .allMatch(node -> nodeReports
+                                .counter(node, shard)
+                                .map(copy -> copy.lackedDays().contains(day.number()))
+                                .orElseGet(() -> nodeReports.isSilent(node)
+                                        && state.policy().draining().contains(node)));
+    }
+
+    private Stream<String> holdersOf(int shard) {
+        return state.topology().counters().get(shard).holders().stream();
+    }
+
     /** Marks exactly the order's days as held by the store alone. */
     public Decision offload(Protocol.Offload order) {
         Schedule old = state.schedule();
@@ -28,14 +108,36 @@ public record StoreOrders(ControllerState state) {
         return new Decision(state.with(state.policy()), "skip-store-check", Map.of("skipped", true));
     }
 
+    /** The store may go only once the nodes have reported a copy of every day. */
     void requireNoDayIsLeftBehind(Settings next) {
-        boolean hasOffloaded = state.schedule().days().stream()
-                .anyMatch(day ->
-                        day.offloaded() && day.number() >= state.schedule().firstRetainedDay());
-        if (next.store() == null && hasOffloaded) {
+        Schedule schedule = state.schedule();
+        List<Day> closed = schedule.days().stream()
+                .filter(day -> day.state().isArchived() && day.number() >= schedule.firstRetainedDay())
+                .toList();
+        if (next.store() != null || schedule.store() == null || closed.isEmpty()) {
+            return;
+        }
+        if (closed.stream().anyMatch(Day::offloaded)) {
             throw new Refusal(
                     409,
                     "Only the object store has the older days. Take store.local_days out first, and wait until `hushcount status` shows no problem.");
+        }
+        nodeReports.watchMoves(state.view());
+        IntStream.range(0, state.topology().counters().size()).forEach(this::requireWholeCopy);
+    }
+
+    private void requireWholeCopy(int shard) {
+        List<NodeReport.CounterCopy> copies = holdersOf(shard)
+                .flatMap(node -> nodeReports.informedCounter(node, shard).stream())
+                .toList();
+        if (copies.isEmpty()) {
+            throw new Refusal(503, "No node of counter " + shard + " has said yet which days it has. Ask again.");
+        }
+        if (copies.stream().noneMatch(copy -> copy.lackedDays().equals(DayRuns.NONE))) {
+            throw new Refusal(
+                    409,
+                    "Only the object store may have some days of counter " + shard
+                            + ". Wait until `hushcount status` shows no problem. If the store is gone, restore a backup or run `hushcount admin give-up-days`.");
         }
     }
 }

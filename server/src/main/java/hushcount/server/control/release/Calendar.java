@@ -18,6 +18,7 @@ import hushcount.server.view.Histories;
 import hushcount.server.view.LedgerShard;
 import hushcount.server.view.Level;
 import hushcount.server.view.Origin;
+import hushcount.server.view.Placement;
 import hushcount.server.view.Progress;
 import hushcount.server.view.Publication;
 import hushcount.server.view.Roster;
@@ -27,6 +28,7 @@ import hushcount.server.view.Topology;
 import hushcount.server.view.View;
 import hushcount.wire.Program;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntFunction;
@@ -220,7 +222,8 @@ public final class Calendar {
                 days.lost(),
                 days.catalogue(),
                 days.store(),
-                days.lateness());
+                days.lateness(),
+                null);
         return Optional.of(state.with(new View(version, topology, schedule, progress), state.policy()));
     }
 
@@ -242,6 +245,25 @@ public final class Calendar {
         }
         return noticeRollback(adopted, 0, Math.max(roster.version(), adopted.version() + 1))
                 .orElseThrow();
+    }
+
+    /**
+     * Lets a cluster count that has waited to begin. The ids that a lost one has counted are gone, so after a restore the ledgers are
+     * replaced by ones for which earlier days are late. No day has had a plan, so they hold nothing yet.
+     */
+    public static ControllerState begin(ControllerState state) {
+        ControllerState begun = state.with(state.progress().without(Progress.Hold.UNBEGUN));
+        if (!begun.view().mayHavePredecessor()) {
+            return begun;
+        }
+        Topology old = state.topology();
+        int firstId = state.policy().nextLedgerId();
+        List<LedgerShard> ledgers = new ArrayList<>();
+        for (LedgerShard unused : old.ledgers()) {
+            Placement placement = Placement.on(unused.placement().target());
+            ledgers.add(new LedgerShard(firstId + ledgers.size(), unused.range(), placement, 0, 0, null));
+        }
+        return withEmptyLedgers(begun, state.progress().nextMinute(), ledgers);
     }
 
     /** The day with which an abandonment must end: today, or a later one that was lost or is held. */
@@ -287,23 +309,24 @@ public final class Calendar {
                 .withPast(
                         state.schedule().expired(),
                         IntStream.concat(state.view().unrecordedDaysThrough(day), daysOfUnknownPredecessor(state, day)))
-                .with(state.view().lostBefore(day));
-        return closeThrough(state.with(days), day)
-                .with(new Topology(
-                        old.version() + 1,
-                        old.roster(),
-                        origin(minute, Minutes.startMillis(minute), ledgers),
-                        ledgers,
-                        old.counters(),
-                        old.tokens()))
+                .with(state.view().lostBefore(day))
+                .withWriter(progress.copied() ? null : state.schedule().writer());
+        return withEmptyLedgers(closeThrough(state.with(days), day), minute, ledgers)
                 .with(new Progress(
                                 progress.published(),
                                 minute,
                                 minute - 1,
                                 progress.testClockMillis(),
                                 progress.copied() ? minute - 1 : progress.lostThroughMinute())
-                        .with(progress.salting()))
-                .with(state.policy().withNextLedgerId(firstId + ledgers.size()));
+                        .with(progress.salting()));
+    }
+
+    /** Events from before that minute's day are late for them. */
+    private static ControllerState withEmptyLedgers(ControllerState state, int minute, List<LedgerShard> ledgers) {
+        Topology old = state.topology();
+        Origin origin = origin(minute, Minutes.startMillis(Minutes.firstOf(Minutes.day(minute))), ledgers);
+        return state.with(new Topology(old.version() + 1, old.roster(), origin, ledgers, old.counters(), old.tokens()))
+                .with(state.policy().withNextLedgerId(ledgers.getLast().id() + 1));
     }
 
     /** A cluster that has not begun abandons days because a lost one ran on them. With no backup, nothing else says so. */

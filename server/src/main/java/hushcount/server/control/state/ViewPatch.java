@@ -166,7 +166,8 @@ public record ViewPatch(
                 now.lost(),
                 now.catalogue(),
                 now.store(),
-                now.lateness());
+                now.lateness(),
+                now.writer());
     }
 
     private Schedule merge(Schedule old, Schedule changes) {
@@ -189,6 +190,7 @@ public record ViewPatch(
                 changes.lost(),
                 changes.catalogue(),
                 changes.store(),
-                changes.lateness());
+                changes.lateness(),
+                changes.writer());
     }
 }

@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Holds releases back until the object store has said whether the disks were put back in place, which from inside looks like a
- * power cut. Either ends most of the controller's processes, and so costs the cluster its salt. That is the only time that the
- * store is asked, so at any other its silence delays nothing. For the leader's thread.
+ * power cut. Either ends most of the controller's processes, and so costs the cluster its salt. That is the only time that
+ * releases wait for the store. One that is new to this leader is asked too, while they go on. For the leader's thread.
  */
 public final class StoreCheck {
     private static final Duration BETWEEN_TRIES = Duration.ofSeconds(1);
@@ -26,6 +26,8 @@ public final class StoreCheck {
     private @Nullable Question question;
     private String lastFailure = "";
     private boolean skipped;
+    private @Nullable Question firstQuestion;
+    private @Nullable StoreAddress heardFrom;
 
     public StoreCheck(Clock clock, OutsideWitness witness) {
         this.clock = clock;
@@ -34,24 +36,47 @@ public final class StoreCheck {
 
     /** Whether a new salt may be drawn now. If not, the store is being asked. An answer serves once. */
     public boolean allowsNewSalt(@Nullable StoreSettings store, Progress progress) {
-        if (store == null
+        // The settings that a restore brings may name a store.
+        if ((store == null && !progress.holds(Progress.Hold.UNBEGUN))
                 || skipped
-                || answer().filter(minute -> !progress.hasForgotten(minute)).isPresent()) {
+                || answerTo(question)
+                        .filter(minute -> !progress.hasForgotten(minute))
+                        .isPresent()) {
             cancel();
             return true;
         }
         // A halted cluster is checked once it goes on, since the operator may have picked the wrong way out.
-        if (progress.halted()) {
+        if (store == null || progress.halted()) {
             cancel();
-        } else if (isTimeToAsk(store.address())) {
-            question = new Question(store.address(), witness.newestMinute(store.address()), clock.nanoTime());
+        } else if (isTimeToAsk(question, store.address())) {
+            lastFailure = question != null && question.answer().isCompletedExceptionally()
+                    ? RpcException.describe(question.answer().exceptionNow())
+                    : "";
+            question = ask(store.address());
         }
         return false;
     }
 
+    /** Asks a store that has not answered this leader yet, since the salt may have been drawn before the settings named it. */
+    public void watch(@Nullable StoreSettings store, Progress progress) {
+        if (store == null || progress.halted()) {
+            firstQuestion = null;
+            heardFrom = null;
+        } else if (store.address().equals(heardFrom)) {
+            firstQuestion = null;
+        } else if (isTimeToAsk(firstQuestion, store.address())) {
+            firstQuestion = ask(store.address());
+        } else if (answerTo(firstQuestion)
+                .filter(minute -> !progress.hasForgotten(minute))
+                .isPresent()) {
+            heardFrom = store.address();
+        }
+    }
+
     /** The newest release that the store knows of, if it has answered with one that the controller has forgotten. */
     public Optional<Integer> takeForgottenMinute(Progress progress) {
-        Optional<Integer> forgotten = answer().filter(progress::hasForgotten);
+        Optional<Integer> forgotten =
+                answerTo(question).or(() -> answerTo(firstQuestion)).filter(progress::hasForgotten);
         forgotten.ifPresent(_ -> cancel());
         return forgotten;
     }
@@ -73,20 +98,19 @@ public final class StoreCheck {
         skipped = false;
     }
 
-    private boolean isTimeToAsk(StoreAddress store) {
-        Question last = question;
-        if (last == null || !last.store().equals(store)) {
-            return true;
-        }
-        if (!last.answer().isCompletedExceptionally()) {
-            return false;
-        }
-        lastFailure = RpcException.describe(last.answer().exceptionNow());
-        return clock.nanoTime() - last.askedNanos() >= BETWEEN_TRIES.toNanos();
+    private Question ask(StoreAddress store) {
+        return new Question(store, witness.newestMinute(store), clock.nanoTime());
     }
 
-    private Optional<Integer> answer() {
-        return Optional.ofNullable(question)
+    private boolean isTimeToAsk(@Nullable Question last, StoreAddress store) {
+        return last == null
+                || !last.store().equals(store)
+                || (last.answer().isCompletedExceptionally()
+                        && clock.nanoTime() - last.askedNanos() >= BETWEEN_TRIES.toNanos());
+    }
+
+    private static Optional<Integer> answerTo(@Nullable Question asked) {
+        return Optional.ofNullable(asked)
                 .map(Question::answer)
                 .filter(answer -> answer.state() == Future.State.SUCCESS)
                 .map(Future::resultNow);

@@ -5,7 +5,7 @@ import hushcount.env.Urgency;
 import hushcount.formats.Minutes;
 import hushcount.server.counter.file.Archive;
 import hushcount.server.counter.file.Commit;
-import hushcount.server.settings.StoreAddress;
+import hushcount.server.counter.file.DamageException;
 import hushcount.server.settings.StoreSettings;
 import hushcount.server.store.Directories;
 import hushcount.server.store.DiskGuard;
@@ -47,8 +47,14 @@ public final class RemoteDays implements AutoCloseable {
             Comparator.comparing((Job job) -> job.awaited).thenComparingInt(job -> job.day.number());
 
     public interface Source {
-        /** A file of the shard that reaches the day's last release. Blocks. */
-        RemoteFile find(StoreAddress store, Day day, int shard) throws IOException;
+        /** The files of the shard that may reach the day's last release. Blocks. */
+        List<RemoteFile> find(StoreSettings store, Day day, int shard) throws IOException;
+
+        /** Whether one that is known to reach it reads back. Blocks. */
+        boolean holds(StoreSettings store, Day day, int shard) throws IOException;
+
+        /** The store has answered, and has no sound file of some shard of that day. */
+        void noteLack(StoreSettings store, Day day);
     }
 
     /** One that is no archive is the log of a day that was open when its cluster was lost. */
@@ -129,6 +135,12 @@ public final class RemoteDays implements AutoCloseable {
                 .copy();
     }
 
+    /** Whether the store has a sound file of the shard that reaches the day's last release. Blocks. */
+    public boolean storeHolds(Day day, int shard) throws IOException {
+        StoreSettings settings = storeOf(Objects.requireNonNull(views.current()));
+        return Objects.requireNonNull(source).holds(settings, day, shard);
+    }
+
     /** Deletes the offloaded days that have not been read of late, or for which there is no room. For one thread. */
     public void evict(View view, List<ShardCopy> all) throws IOException {
         cache.evict(view, all);
@@ -183,14 +195,33 @@ public final class RemoteDays implements AutoCloseable {
         }
     }
 
-    private void install(ShardStore store, Day day) throws IOException {
-        View view = Objects.requireNonNull(views.current());
+    private StoreSettings storeOf(View view) throws IOException {
         StoreSettings settings = view.schedule().store();
-        Source from = source;
-        if (settings == null || from == null) {
+        if (settings == null || source == null) {
             throw new IOException("the settings name no object store");
         }
-        RemoteFile remote = from.find(settings.address(), day, store.shard());
+        return settings;
+    }
+
+    private void install(ShardStore store, Day day) throws IOException {
+        View view = Objects.requireNonNull(views.current());
+        StoreSettings settings = storeOf(view);
+        Source from = Objects.requireNonNull(source);
+        IOException lack = new IOException(
+                "the object store lacks counter shard " + store.shard() + " of " + Minutes.formatDay(day.number()));
+        for (RemoteFile remote : from.find(settings, day, store.shard())) {
+            try {
+                install(store, day, remote, view);
+                return;
+            } catch (DamageException e) {
+                lack = new IOException(e.getMessage(), e);
+            }
+        }
+        from.noteLack(settings, day);
+        throw lack;
+    }
+
+    private void install(ShardStore store, Day day, RemoteFile remote, View view) throws IOException {
         Publication closing = Objects.requireNonNull(day.closing());
         Path scratch = store.directory.scratch("store-" + closing.minute());
         if (!disk.claim(scratch, remote.bytes() * (remote.isArchive() ? 1 : 2), 0)) {

@@ -9,6 +9,7 @@ import hushcount.formats.Json;
 import hushcount.formats.Minutes;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.admin.Refusal;
+import hushcount.server.control.Founding;
 import hushcount.server.control.PaperCluster;
 import hushcount.server.control.release.Agreement;
 import hushcount.server.control.release.Calendar;
@@ -20,6 +21,7 @@ import hushcount.server.read.release.Releases;
 import hushcount.server.read.release.Room;
 import hushcount.server.read.release.Timeline;
 import hushcount.server.settings.Settings;
+import hushcount.server.view.Origin;
 import hushcount.server.view.Roster;
 import hushcount.server.view.View;
 import hushcount.server.view.View.Unreadable;
@@ -152,6 +154,39 @@ class ClosedDayTest {
         abandon();
         restore(backup);
         assertThat(standing(LAST_OF_DAY)).isInstanceOf(View.Published.class);
+    }
+
+    @Test
+    void aDayThatWasRestoredInPartTakesItsEndFromAnotherBackup() {
+        publishThrough(LAST_OF_DAY - 10);
+        View.Published stored = cluster.state.view().newestOf(DAY).orElseThrow();
+        ClosedDay whole = backUp(DAY);
+        recreateAt(Minutes.firstOf(DAY + 1) + 60, Settings.DEFAULT);
+        restore(new ClosedDay(stored.day().closedWith(stored.proof())));
+        restore(whole);
+        assertThat(standing(LAST_OF_DAY)).isInstanceOf(View.Published.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void yesterdaysEventsAreLateForAClusterThatBeginsAfterARestore(boolean restored) {
+        publishThrough(LAST_OF_DAY - 3);
+        ControllerBackup controller = backUpController();
+        now = LAST_OF_DAY + 10;
+        cluster.state = Founding.inDoubt(Calendar.create(genesis(Settings.DEFAULT), Minutes.startMillis(now)));
+        Origin before = cluster.state.topology().origin();
+        if (restored) {
+            restore(controller);
+        } else {
+            cluster.order(new AdminRequest.Claim(""));
+        }
+        cluster.order(new AdminRequest.Begin());
+        Origin origin = cluster.state.topology().origin();
+        assertThat(origin.firstMinute()).isEqualTo(now);
+        assertThat(origin.notBeforeMillis()).isEqualTo(restored ? Minutes.startMillis(LAST_OF_DAY + 1) : 0);
+        assertThat(Collections.disjoint(origin.shards(), before.shards()))
+                .as("new ledgers")
+                .isEqualTo(restored);
     }
 
     @Test

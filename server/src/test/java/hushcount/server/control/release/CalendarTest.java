@@ -292,8 +292,12 @@ class CalendarTest {
 
         int day = backup.day().number();
         List<NodeAddress> nodes = midDay.topology().roster().nodes();
-        assertThatThrownBy(() -> backup.restoreInto(Calendar.abandon(midDay, day, nodes)))
-                .hasMessageContaining("other releases");
+        Day shorter = Calendar.abandon(midDay, day, nodes).schedule().days().getFirst();
+        Day republished = shorter.closedWith(new Publication(backup.closing().minute(), List.of(-1L)));
+        for (Day rival : List.of(shorter, republished)) {
+            assertThatThrownBy(() -> new ClosedDay(rival).restoreInto(cluster.state))
+                    .hasMessageContaining("other releases");
+        }
         ControllerState rolledBack = Calendar.abandon(
                 Calendar.noticeRollback(midDay, FIRST_MINUTE + 59, 0).orElseThrow(), day, nodes);
         Day other = new Day(

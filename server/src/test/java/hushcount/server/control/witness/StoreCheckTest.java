@@ -60,6 +60,22 @@ class StoreCheckTest {
         assertThat(check.allowsNewSalt(STORE, AFTER_NOON)).isFalse();
     }
 
+    @Test
+    void aClusterThatWaitsToBeginDrawsNoSaltBeforeItsSettingsAreRestored() {
+        assertThat(check.allowsNewSalt(null, AFTER_NOON.with(Progress.Hold.UNBEGUN)))
+                .isFalse();
+        assertThat(check.allowsNewSalt(null, AFTER_NOON)).isTrue();
+    }
+
+    @Test
+    void aStoreThatIsAddedLaterIsAskedWhileReleasesGoOn() {
+        check.watch(STORE, AFTER_NOON);
+        assertThat(check.waitsBecause()).isEmpty();
+        assertThat(questions.getLast().complete(NOON + 1)).isTrue();
+        check.watch(STORE, AFTER_NOON);
+        assertThat(check.takeForgottenMinute(AFTER_NOON)).contains(NOON + 1);
+    }
+
     private void answer(Progress progress, int minute) {
         assertThat(check.allowsNewSalt(STORE, progress)).isFalse();
         assertThat(questions.getLast().complete(minute)).isTrue();

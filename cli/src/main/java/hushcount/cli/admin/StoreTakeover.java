@@ -1,0 +1,41 @@
+package hushcount.cli.admin;
+
+import hushcount.cli.api.Api;
+import hushcount.cli.api.Deadline;
+import hushcount.cli.api.Failure;
+import hushcount.server.admin.AdminRequest;
+import hushcount.server.admin.Status;
+import java.time.Duration;
+import java.util.function.Predicate;
+
+/** Makes the cluster the writer of its store's folder, and waits until the store shows that. */
+record StoreTakeover(Api api) {
+    /** A new leader has yet to look into the folder. */
+    private static final Duration FOR_FIRST_LOOK = Duration.ofSeconds(10);
+
+    private static final Duration FOR_CLAIM = Duration.ofMinutes(1);
+
+    void run() {
+        Integer other = await(FOR_FIRST_LOOK, status -> status.otherStoreWriter() != null)
+                .otherStoreWriter();
+        if (other == null) {
+            throw new Failure(
+                    "the cluster knows of no other writer of its store's folder. 'hushcount status' says whether it backs up.");
+        }
+        api.admin(new AdminRequest.TakeOverStore(other));
+        if (await(FOR_CLAIM, status -> status.otherStoreWriter() == null).otherStoreWriter() != null) {
+            throw new Failure("the order stands, but the store does not show it yet. 'hushcount status' says why.");
+        }
+        System.out.println("The cluster backs up into its store's folder, and no other does.");
+    }
+
+    private Status await(Duration patience, Predicate<Status> condition) {
+        Deadline deadline = Deadline.after(patience);
+        Status status = api.status();
+        while (!condition.test(status) && !deadline.passed()) {
+            Deadline.sleep(AdminCommand.POLL_PAUSE);
+            status = api.status();
+        }
+        return status;
+    }
+}

@@ -1,0 +1,148 @@
+package hushcount.server.backup.continuous;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import hushcount.formats.Minutes;
+import hushcount.server.admin.AdminRequest;
+import hushcount.server.admin.DayBackups;
+import hushcount.server.control.PaperCluster;
+import hushcount.server.identity.Genesis;
+import java.io.IOException;
+import java.util.Random;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The first cluster begins on {@link #DAY} at 23:00, keeps 30 days, and has stored its first minute. */
+class StoreCareTest {
+    private static final int DAY = Minutes.day(PaperCluster.FIRST_MINUTE);
+
+    private final Random random = new Random(1);
+    private final MemoryBucket bucket = new MemoryBucket();
+    private final Genesis genesis = StoringCluster.genesis("live", 30);
+    private final StoringCluster first = new StoringCluster(genesis, PaperCluster.FIRST_MINUTE, bucket, random);
+
+    @BeforeEach
+    void storeTheFirstMinute() throws IOException {
+        first.publishThrough(PaperCluster.FIRST_MINUTE);
+        first.backUp();
+    }
+
+    @Test
+    void aSuccessorWritesOnlyOnceItHasTakenOverAndItsPredecessorThenStops() throws IOException {
+        StoringCluster second = successorOn(DAY);
+        assertThatThrownBy(second::backUp).hasMessageContaining("take-over-store");
+        first.backUp();
+        second.takeOver();
+        assertThatThrownBy(first::backUp).isInstanceOf(FolderClaim.TakenException.class);
+        first.takeOver();
+        second.paper.order(new AdminRequest.TakeOverStore(0));
+        assertThatThrownBy(second::backUp)
+                .as("after a repeat of its old order")
+                .isInstanceOf(FolderClaim.TakenException.class);
+    }
+
+    @Test
+    void aFolderOfRelease4GoesToTheClusterThatCountedItsDays() throws IOException {
+        bucket.deleteAll("writers/");
+        bucket.deleteAll("retention/");
+        StoringCluster rehearsal = successorOn(DAY);
+        rehearsal.restore(StoringCluster.planOf(Checkpoint.listIn(bucket).last(), bucket));
+        assertThatThrownBy(rehearsal::backUp).isInstanceOf(FolderClaim.TakenException.class);
+        first.backUp();
+        assertThat(bucket.namesWith("writers/")).hasSize(1);
+    }
+
+    @Test
+    void anotherClusterTakesNoFolderThatHasMerelyLostItsLabel() throws IOException {
+        bucket.deleteAll("writers/");
+        bucket.delete(DayBackups.LABEL);
+        var other = new StoringCluster(StoringCluster.genesis("test", 1), first.nextMinute(), bucket, random);
+        assertThatThrownBy(other::takeOver).hasMessageContaining("another cluster");
+        first.backUp();
+        assertThat(bucket.has(DayBackups.LABEL)).isTrue();
+    }
+
+    @Test
+    void aDayThatWasNotRestoredStaysForAsLongAsItsOwnClusterMeantIt() throws IOException {
+        StoringCluster second = successorOn(DAY + 4);
+        second.apply(2, false);
+        second.publishThrough(Minutes.firstOf(DAY + 30));
+        second.takeOver();
+        assertThat(second.closedDays.unknownDays()).containsExactly(StoredDay.nameOf(first.day(DAY)));
+        second.publishThrough(Minutes.firstOf(DAY + 31));
+        second.backUp();
+        assertThat(bucket.namesWith(Minutes.formatDay(DAY))).isEmpty();
+    }
+
+    @Test
+    void theLogsOfShardsThatWereGivenUpStayUntilTheirArchivesAreStored() throws IOException {
+        StoringCluster second = successorOn(DAY);
+        second.restore(StoringCluster.planOf(Checkpoint.listIn(bucket).last(), bucket));
+        second.giveUpWhatIsLacked();
+        second.takeOver();
+        second.backUp();
+        second.fetch();
+        assertThat(second.lackedOf(DAY)).isEmpty();
+        second.backUp();
+        assertThat(bucket.namesWith(StoredFile.LOGS)).isEmpty();
+        assertThat(bucket.namesWith(StoredFile.ARCHIVES)).hasSize(StoringCluster.SHARDS);
+    }
+
+    @Test
+    void aDayLeavesTheNodesOnlyOnceItsDamagedObjectIsReplaced() throws IOException {
+        first.publishThrough(Minutes.firstOf(DAY + 2));
+        first.backUp();
+        bucket.flipLastBit(bucket.namesWith(StoredFile.ARCHIVES + "0.").getFirst());
+        first.apply(30, true);
+        assertThatThrownBy(first::backUp).hasMessageContaining("damaged");
+        assertThat(first.day(DAY).offloaded()).isFalse();
+        first.backUp();
+        assertThat(first.day(DAY).offloaded()).isTrue();
+        assertThat(StoringCluster.storedMinute(bucket, first.day(DAY), 0)).isEqualTo(Minutes.lastOf(DAY));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"closed.plan", "closed.index"})
+    void aDayThatHasLeftTheNodesOutlivesTheLossOf(String object) throws IOException {
+        first.apply(30, true);
+        first.publishThrough(Minutes.firstOf(DAY + 2));
+        first.backUp();
+        String name = bucket.namesWith(object).getFirst();
+        bucket.delete(name);
+        assertThat(StoringCluster.storedMinute(bucket, first.day(DAY), 0)).isEqualTo(Minutes.lastOf(DAY));
+        for (int minute = 0; minute < 3; minute++) {
+            first.publishThrough(first.nextMinute());
+            // It fails while the nodes have yet to fetch what they are to send again.
+            var _ = catchThrowable(first::backUp);
+            first.fetch();
+        }
+        assertThat(bucket.has(name)).isTrue();
+        assertThat(first.day(DAY).offloaded()).isTrue();
+    }
+
+    @Test
+    void noControllersFileReplacesANewerOneOrAnotherWriters() throws IOException {
+        String usual = "2026-03-05T2300.controller";
+        bucket.failAfter(0);
+        assertThatThrownBy(() -> new ControllerFile(usual, 9, "a").putInto(bucket, new byte[] {9}))
+                .isInstanceOf(IOException.class);
+        bucket.heal();
+        ControllerFile revoking = new ControllerFile(usual, 10, "a");
+        revoking.putInto(bucket, new byte[] {10});
+        bucket.landDelayedWrites();
+        new ControllerFile(usual, 11, "b").putInto(bucket, new byte[] {11});
+        new ControllerFile(usual, 12, "b").putInto(bucket, new byte[] {12});
+        assertThat(bucket.objects.get(revoking.name())).containsExactly(10);
+        assertThat(DayBackups.namesIn(bucket)).hasSize(3);
+    }
+
+    private StoringCluster successorOn(int day) {
+        StoringCluster next = new StoringCluster(genesis, Minutes.lastOf(day), bucket, random);
+        next.abandon(day);
+        return next;
+    }
+}

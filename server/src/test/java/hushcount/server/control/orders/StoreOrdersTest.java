@@ -1,0 +1,150 @@
+package hushcount.server.control.orders;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import hushcount.formats.Minutes;
+import hushcount.server.admin.AdminRequest;
+import hushcount.server.control.PaperCluster;
+import hushcount.server.control.release.Agreement;
+import hushcount.server.control.release.Calendar;
+import hushcount.server.control.state.ControllerState;
+import hushcount.server.settings.SettingsToml;
+import hushcount.server.view.Day;
+import hushcount.server.view.Level;
+import hushcount.server.view.Progress;
+import hushcount.server.view.StoreWriter;
+import hushcount.server.view.View;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class StoreOrdersTest {
+    private static final int FIRST = PaperCluster.FIRST_MINUTE;
+    private static final int DAY = Minutes.day(FIRST);
+    private static final String STORE = "store.url = \"s3://counts?region=north\"\n";
+
+    private final PaperCluster cluster = new PaperCluster(3, 0, SettingsToml.parse(STORE + "store.local_days = 1"));
+
+    @Test
+    void aDayEndsWithTheStoresCheckpointOnlyIfNoNodeCanHaveMoreOfSomeShard() {
+        publish(2);
+        ClosedDay stored = checkpoint();
+        publish(1);
+        ClosedDay whole = checkpoint();
+        abandon();
+        cluster.report((_, _) -> List.of());
+        assertThatThrownBy(() -> restore(stored)).hasMessageContaining("may have more");
+
+        cluster.lacking.add(5);
+        cluster.down.add("n3");
+        cluster.waitUntilGone();
+        assertThatThrownBy(() -> restore(stored)).hasMessageContaining("Bring the silent ones back");
+
+        cluster.down.clear();
+        cluster.report((_, _) -> List.of());
+        restore(stored);
+        assertThat(cluster.state.view().standing(FIRST + 1))
+                .isEqualTo(new View.Published(stored.day(), stored.closing()));
+        assertThat(cluster.state.view().standing(FIRST + 2)).isEqualTo(View.Unreadable.UNKNOWN);
+        assertThat(cluster.state.view().latestKnown()).isFalse();
+        assertThat(cluster.state.progress().halted()).isFalse();
+
+        restore(whole);
+        assertThat(cluster.state.view().standing(FIRST + 2)).isInstanceOf(View.Published.class);
+    }
+
+    @Test
+    void theStoreGoesOnlyOnceTheNodesHaveReportedItsDaysBack() {
+        publish(60);
+        cluster.commit(
+                orders().offload(new Protocol.Offload(cluster.state.schedule().version(), Set.of(DAY)))
+                        .next());
+        cluster.plan();
+        assertThatThrownBy(() -> apply("")).hasMessageContaining("store.local_days");
+
+        apply(STORE);
+        assertThat(cluster.state.schedule().days())
+                .as("without a word from the store")
+                .noneMatch(Day::offloaded);
+        assertThatThrownBy(() -> apply("")).hasMessageContaining("Ask again");
+        cluster.lacking.add(5);
+        cluster.report((_, _) -> List.of());
+        assertThatThrownBy(() -> apply("")).hasMessageContaining("some days of counter 5");
+
+        cluster.lacking.clear();
+        cluster.report((_, _) -> List.of());
+        apply("");
+        assertThat(cluster.state.schedule().store()).isNull();
+    }
+
+    @Test
+    void foldersThatMayBeCopiesWriteUnderANewNameUnlessTheyWereMoved() {
+        nameWriter();
+        ControllerState held = cluster.state.with(cluster.state.progress().with(Progress.Hold.COPIED));
+        cluster.state = held;
+        cluster.order(new AdminRequest.DeclareMoved());
+        assertThat(cluster.state.schedule().writer())
+                .isNotNull()
+                .isEqualTo(held.schedule().writer());
+        cluster.state = held;
+        abandon();
+        assertThat(cluster.state.schedule().writer()).isNull();
+    }
+
+    @Test
+    void aTakeoverDoesNotReachToAnotherFolder() {
+        nameWriter();
+        cluster.order(new AdminRequest.TakeOverStore(3));
+        apply(STORE);
+        assertThat(cluster.state.schedule().writer())
+                .extracting(StoreWriter::generation)
+                .isEqualTo(4);
+        apply(STORE.replace("counts", "other"));
+        assertThat(cluster.state.schedule().writer())
+                .extracting(StoreWriter::generation)
+                .isEqualTo(0);
+    }
+
+    @Test
+    void noWriterIsLoggedWhileRelease4MayRun() {
+        cluster.state = cluster.state.withNext(cluster.state.topology().roster().with(Level.FIRST));
+        assertThat(orders().nameWriter(Random::new)).isEmpty();
+    }
+
+    private void nameWriter() {
+        cluster.commit(orders().nameWriter(Random::new).orElseThrow());
+    }
+
+    private StoreOrders orders() {
+        return new StoreOrders(cluster.state, cluster.nodeReports);
+    }
+
+    private void apply(String settings) {
+        cluster.order(new AdminRequest.ApplyConfig(SettingsToml.parse(settings)));
+    }
+
+    private void restore(ClosedDay backup) {
+        cluster.commit(
+                backup.longerIn(cluster.state.schedule()).isPresent()
+                        ? orders().cutBackTo(backup).next()
+                        : backup.restoreInto(cluster.state));
+    }
+
+    private ClosedDay checkpoint() {
+        View.Published newest = cluster.state.view().newestOf(DAY).orElseThrow();
+        return new ClosedDay(newest.day().closedWith(newest.proof()));
+    }
+
+    private void abandon() {
+        cluster.commit(Calendar.abandon(
+                cluster.state, DAY, cluster.state.topology().roster().nodes()));
+    }
+
+    private void publish(int minutes) {
+        cluster.report((_, shard) -> Collections.nCopies(minutes, new Agreement.Claim(shard, 0, 0)));
+        assertThat(cluster.publish()).isTrue();
+    }
+}
