@@ -26,6 +26,7 @@ import hushcount.server.identity.NodeDirectory;
 import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
 import hushcount.server.settings.Settings;
+import hushcount.server.settings.SettingsToml;
 import hushcount.server.store.Directories;
 import hushcount.server.view.Placement;
 import hushcount.server.view.Progress;
@@ -71,6 +72,8 @@ class ControllerLeaderTest implements Peers {
     private Environment env = Environment.SYSTEM;
     private String self = "n1";
     private int silentFromMinute;
+    private boolean keepersGrant = true;
+    private CompletableFuture<Integer> storesMark = CompletableFuture.completedFuture(0);
     private ViewBoard board = new ViewBoard();
     private ControllerLeader leadership;
 
@@ -275,6 +278,56 @@ class ControllerLeaderTest implements Peers {
     @Test
     @KnownBug(ids = "L16", shownBy = "a second release of the minute under the same secret")
     void imagesOfWholeDisksThatArePutBackPublishNoMinuteAgain() throws Exception {
+        publishAndPutImagesBack();
+        assertThatTheMinuteIsNotPublishedAgain();
+    }
+
+    @Test
+    @KnownBug(ids = "L219", shownBy = "a second release of the minute under the same secret")
+    void norDoTheyIfTheStoreHadYetToHearOfTheMinute() throws Exception {
+        addStore();
+        publishAndPutImagesBack();
+        assertThatTheMinuteIsNotPublishedAgain();
+    }
+
+    @Test
+    @KnownBug(ids = "A65", shownBy = "a second release of the minute under the same secret")
+    void norDoOldCopiesThatAreWronglyDeclaredMoved() throws Exception {
+        publishAndPutImagesBack();
+        restartFromCopies(NODES);
+        order(new AdminRequest.DeclareMoved());
+        assertThatTheMinuteIsNotPublishedAgain();
+    }
+
+    @Test
+    @KnownBug(ids = "A212", shownBy = "a latest minute while the store is awaited")
+    void noMinuteIsCalledTheLatestUntilTheStoreHasAnswered() throws Exception {
+        addStore();
+        closeMinute();
+        keepersGrant = false;
+        storesMark = new CompletableFuture<>();
+        restart();
+        closeMinute();
+        assertThat(leadership.storeCheck().waitsBecause()).isPresent();
+        assertThat(posted().latestKnown())
+                .as("a latest minute while the store is awaited")
+                .isFalse();
+    }
+
+    @Test
+    void aStoreThatIsAddedAndKnowsALaterReleaseHaltsTheCluster() throws Exception {
+        storesMark = CompletableFuture.completedFuture(FIRST_MINUTE + 5);
+        addStore();
+        closeMinute();
+        assertThat(posted().halted()).isTrue();
+        assertThat(posted().published()).isNull();
+    }
+
+    private void addStore() throws Exception {
+        order(new AdminRequest.ApplyConfig(SettingsToml.parse("store.url = 's3://counts?region=north'")));
+    }
+
+    private void publishAndPutImagesBack() throws Exception {
         ControllerState imaged = replica.machine.state();
         for (String node : NODES) {
             Path image = Files.move(folder(node).root(), work.resolve("image-" + node));
@@ -292,6 +345,9 @@ class ControllerLeaderTest implements Peers {
         replica.machine.reset();
         replica.machine.apply(0, ControllerMachine.encode(Change.between(null, imaged, null)));
         restart();
+    }
+
+    private void assertThatTheMinuteIsNotPublishedAgain() throws Exception {
         closeMinute();
         assertThat(posted().published())
                 .as("a second release of the minute under the same secret")
@@ -342,7 +398,7 @@ class ControllerLeaderTest implements Peers {
                         null,
                         null,
                         _ -> Optional.empty(),
-                        null),
+                        _ -> storesMark),
                 roster);
     }
 
@@ -385,7 +441,8 @@ class ControllerLeaderTest implements Peers {
     @Override
     public CompletableFuture<byte[]> call(Lane lane, String node, int method, byte[] request, Duration timeout) {
         if (method == PeerMethod.CLAIM_SALT) {
-            return CompletableFuture.completedFuture(Json.write(new SaltKeeper.Answer(NODES.indexOf(node), true)));
+            return CompletableFuture.completedFuture(
+                    Json.write(new SaltKeeper.Answer(NODES.indexOf(node), keepersGrant)));
         }
         assertThat(method).isEqualTo(PeerMethod.WITNESS);
         Witness.Request asked = Json.read(request, Witness.Request.class);

@@ -4,6 +4,7 @@ import static hushcount.server.control.PaperCluster.FIRST_MINUTE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import hushcount.fixtures.KnownBug;
 import hushcount.formats.Minutes;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.control.PaperCluster;
@@ -52,6 +53,19 @@ class SavepointsTest {
         cluster.order(new AdminRequest.Drain("n3"));
         abandon(FIRST_MINUTE + 32);
         assertThat(standing(FIRST_MINUTE + 29)).isInstanceOf(View.Published.class);
+    }
+
+    @Test
+    @KnownBug(ids = "L29", shownBy = "the last release, once its nodes are back")
+    void theLastReleaseReturnsWithTheNodesThatHadSavedIt() {
+        abandonAfter(FIRST_MINUTE + 30, 1, TWO);
+        cluster.down.clear();
+        cluster.unsavedMinutes = 0;
+        cluster.restarted = false;
+        cluster.settle();
+        assertThat(standing(FIRST_MINUTE + 30))
+                .as("the last release, once its nodes are back")
+                .isInstanceOf(View.Published.class);
     }
 
     private void abandonAfter(int last, int unsavedMinutes, List<String> lost) {
