@@ -36,17 +36,18 @@ record Uploads(Api api, @Nullable Path keyFile) {
      * the day was not named, and has expired or is not over yet.
      */
     boolean leavesOut(Api.Response answer, LocalDate day, boolean named) {
-        boolean accepted = answer.status() == 200;
-        boolean leftOut = accepted
-                ? answer.json().has(DayBackups.LEFT_OUT)
-                : !named && (answer.status() == PAST_RETENTION || (answer.status() == CONFLICT && isNotOver(day)));
-        if (leftOut) {
-            System.out.println(day + " is left out: "
-                    + answer.json()
-                            .path(accepted ? DayBackups.LEFT_OUT : "detail")
-                            .asString(""));
+        if (answer.status() == PAST_RETENTION && !named) {
+            System.out.println(day + " is past the retention, and left out.");
+        } else if (answer.status() == CONFLICT && !named && isNotOver(day)) {
+            System.out.println(
+                    day + " is left out: " + answer.json().path("detail").asString(""));
+        } else if (answer.status() == 200 && answer.json().has(DayBackups.LEFT_OUT)) {
+            System.out.println("A copy of " + day + " is left out: "
+                    + answer.json().path(DayBackups.LEFT_OUT).asString(""));
+        } else {
+            return false;
         }
-        return leftOut;
+        return true;
     }
 
     /** By the clock, or because the cluster waits on that day. */
