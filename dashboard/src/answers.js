@@ -47,6 +47,18 @@ export function answerOf(row, column) {
   };
 }
 
+/**
+ * What a chart reads out. One that draws counts after caps gives the count, also of a row that has an estimate.
+ * @param {Row | undefined} row
+ * @param {"count" | "change"} column
+ * @param {boolean} estimated whether the chart draws estimates
+ */
+export const answerAsDrawn = (row, column, estimated) =>
+  answerOf(
+    row && !estimated && estimateOf(row, column) ? { ...row, saturated: true, change_saturated: true } : row,
+    column,
+  );
+
 /** @param {Answer} answer */
 export const qualityOf = ({ quality }) =>
   el(

@@ -92,3 +92,12 @@ export function ifAbsent(error) {
   if (error instanceof Problem && [400, 404, 410].includes(error.status)) return undefined;
   throw error;
 }
+
+/**
+ * Why the node will not answer a question as it was put. Any other failure is thrown again.
+ * @param {unknown} error
+ */
+export function refusalOf(error) {
+  if (error instanceof Problem && [400, 404, 410, 413].includes(error.status)) return error.message;
+  throw error;
+}

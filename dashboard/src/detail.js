@@ -104,18 +104,19 @@ function showProfileLinks(scene, key, row) {
   const groups = groupsAmong(scene.columns).flatMap((page) =>
     (page === "artist" ? detailOf(scene, row, page).split("; ") : [detailOf(scene, row, page)])
       .filter(Boolean)
-      .map((name) => ({ page, name, label: name })),
+      .map((name) => ({ page, name, label: name, narrowed: [] })),
   );
   const own = {
     page: subject,
     name: String(key.get(subject)),
+    narrowed: [...key].slice(1),
     label: `${released && `Released ${released} · `}Over several days →`,
   };
   showLinks(
     byId("key-details"),
-    [...groups, own].map(({ page, name, label }) => ({
+    [...groups, own].map(({ page, name, label, narrowed }) => ({
       id: `${page} ${name}`,
-      target: () => linkToProfile(page, name),
+      target: () => linkToProfile(page, name, narrowed),
       current: false,
       content: [el("bdi", { title: `The page of this ${page}` }, label)],
     })),
@@ -176,11 +177,12 @@ const otherSpellings = (key, largestRows) =>
  * @param {Scene} scene
  * @param {Detail} detail
  */
-function tiles({ view }, { soFar, sameTime, lastHour }) {
+function tiles({ view, minute }, { soFar, sameTime, lastHour }) {
   const total = answerOf(soFar, "count");
   if (!total) return [];
   const hour = answerOf(lastHour, "change");
   const missing = lastHour?.missing_minutes;
+  const hourName = minute % DAY === DAY - 1 ? "23:00 through 23:59" : "Last hour";
   const comparison = compareDays(soFar, sameTime);
   const before = dayBefore(sameTime, "count", Boolean(estimateOf(soFar, "count")));
   /** @type {(name: string, answer: Answer, format: (value: number) => string) => Node} */
@@ -188,7 +190,7 @@ function tiles({ view }, { soFar, sameTime, lastHour }) {
     tile(name, format(answer.value), isDoubtful(answer) ? "muted" : "", `${answer.interval} `, qualityOf(answer));
   return [
     answerTile(`${view.caps.per_key === 1 ? "Listeners" : "Events"} in the day`, total, formatNumber),
-    hour && answerTile(missing ? `Last ${formatLength(HOUR - missing)} published` : "Last hour", hour, formatChange),
+    hour && answerTile(missing ? `Last ${formatLength(HOUR - missing)} published` : hourName, hour, formatChange),
     before &&
       tile(
         "Against the day before",

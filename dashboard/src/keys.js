@@ -17,7 +17,7 @@ export const viewsOf = (privacy) => [
 /** @param {View} view */
 export const idOfView = (view) => view.key.join(",");
 
-/** @type {(one: View, other: View) => boolean} */
+/** @type {(one: Pick<View, "key">, other: Pick<View, "key">) => boolean} */
 export const haveSameFields = (one, other) =>
   one.key.length === other.key.length && one.key.every((field) => other.key.includes(field));
 

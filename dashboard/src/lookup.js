@@ -41,7 +41,11 @@ async function lookUp(scene, largestRows) {
     if (number !== newestLookUp) return;
     const key = candidates[0]?.key;
     if (!key) return fill(note, explainUnknown(scene, String(unknown), typed), asTyped);
-    if (!certain) return fill(note, `Which ${subjectOf(scene.view)} do you mean?`, choicesOf(scene, candidates));
+    if (!certain) {
+      const choices = choicesOf(scene, candidates, (chosen) => linkTo({}, chosen));
+      choices.querySelectorAll("a").forEach((link) => link.addEventListener("click", revealDetail));
+      return fill(note, `Which ${subjectOf(scene.view)} do you mean?`, choices);
+    }
     if (idOfKey(key) !== idOfKey(typed)) fill(note, "That was taken for another spelling. ", asTyped);
     noteAddress = linkTo({}, key);
     location.assign(noteAddress);
@@ -60,16 +64,16 @@ const explainUnknown = ({ view }, field, typed) =>
 /**
  * @param {Scene} scene
  * @param {import("./spelling.js").Candidate[]} candidates
+ * @param {(key: Key) => string} linkOf
  */
-function choicesOf(scene, candidates) {
+export function choicesOf(scene, candidates, linkOf) {
   const more = candidates.length - MOST_CHOICES;
   return el(
     "ul",
     {},
     ...candidates.slice(0, MOST_CHOICES).map(({ key, row }) => {
       const names = detailsOf(scene, row, ["title", "artist", "album", "released"]);
-      const link = aim(el("a", {}, ...names, el("bdi", {}, key.get(subjectOf(scene.view)))), () => linkTo({}, key));
-      link.addEventListener("click", revealDetail);
+      const link = aim(el("a", {}, ...names, el("bdi", {}, key.get(subjectOf(scene.view)))), () => linkOf(key));
       return el("li", {}, link);
     }),
     more > 0 && el("li", {}, `And ${more} more. Add the artist to narrow them down.`),

@@ -1,4 +1,4 @@
-import { linkTo } from "./address.js";
+import { linkTo, setting } from "./address.js";
 import { Problem } from "./api.js";
 import { loadBreakdowns, showBreakdowns } from "./breakdowns.js";
 import { loadSpent, showBudget } from "./budget.js";
@@ -9,7 +9,7 @@ import { aim, byId, el, fill, say } from "./dom.js";
 import { showDownloads, watchDownloads } from "./downloads.js";
 import { checkFreshness, isLive, latestMinute, showFreshness } from "./freshness.js";
 import { showLookUp, watchLookUp } from "./lookup.js";
-import { kindOfProfile, loadProfile } from "./profile.js";
+import { kindOfProfile, loadProfile, NO_PROFILE } from "./profile.js";
 import { showProfile, watchProfile } from "./profile-view.js";
 import { keyToChart, loadRanking, showRanking } from "./ranking.js";
 import { loadScene, minuteToShow } from "./scene.js";
@@ -32,6 +32,11 @@ let newestLoad = 0;
 async function answer(question, isWanted) {
   const scene = await loadScene(question);
   const kind = kindOfProfile(scene);
+  if (!kind && setting("page", question.address)) {
+    // A profile's minute is not that of the ranking's day.
+    if (isWanted()) location.replace(linkTo(NO_PROFILE));
+    return;
+  }
   const [show, largestRows, spent] = await Promise.all([
     kind ? loadProfilePage(scene, kind) : loadRankingPage(scene),
     loadLargestRows(scene),
@@ -43,6 +48,7 @@ async function answer(question, isWanted) {
   showToolbar(scene, largestRows);
   show(largestRows);
   showBudget(scene, spent);
+  if (kind && setting("name", question.address) !== setting("name", shown?.address ?? "")) scrollTo(0, 0);
   shown = question;
 }
 
@@ -110,7 +116,7 @@ function report(error) {
     hideCounts();
     if (!byId("problem").textContent.startsWith(message)) {
       const back = aim(el("a", {}, "Back to the latest counts"), () =>
-        linkTo({ day: "", search: "", page: "", name: "", with: "", from: "", to: "", zone: "" }, new Map()),
+        linkTo({ day: "", search: "", zone: "", ...NO_PROFILE }, new Map()),
       );
       back.addEventListener("click", () => byId("search").focus());
       fill(byId("problem"), `${message} `, back);

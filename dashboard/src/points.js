@@ -1,5 +1,5 @@
 // Turns two days' rows into the chart's points. All that is drawn is one quantity: estimates, or counts after caps.
-import { answerOf } from "./answers.js";
+import { answerAsDrawn } from "./answers.js";
 import { dayBefore } from "./comparison.js";
 import { estimateOf, figureOf, standsClear } from "./figures.js";
 import { DAY, formatClock, HOUR, parseMinute } from "./time.js";
@@ -42,7 +42,7 @@ export function pointsOf({ hourly, today, yesterday }) {
     });
   spread(today, (row) => ({
     today: (estimated ? estimateOf : figureOf)(row, column),
-    answer: answerOf(row, column),
+    answer: answerAsDrawn(row, column, estimated),
     unfinished: Boolean(row.missing_minutes),
   }));
   // Every running total lacks the minutes before its day's first release.

@@ -1,35 +1,29 @@
 // Draws the page of a track, album, artist or label.
 import { linkTo, setting } from "./address.js";
 import { answerOf, isDoubtful, qualityOf } from "./answers.js";
+import { showCompare } from "./compare.js";
 import { aim, bar, byId, el, fill, inputById, keep, say, showLinks } from "./dom.js";
 import { formatNumber } from "./figures.js";
 import { labelsOf, valueOf } from "./keys.js";
-import { nameOfValue } from "./places.js";
-import { comparedNames, MOST_COMPARED } from "./profile.js";
+import { isPlaceField, nameOfValue } from "./places.js";
+import { comparedNames, NO_PROFILE } from "./profile.js";
 import { showTrends } from "./trends.js";
-import { formatExactLength, formatLength } from "./time.js";
+import { formatClock, formatDay, formatExactLength } from "./time.js";
 
 /** @typedef {import("./profile.js").Profile} Profile */
+/** @typedef {import("./profile-figures.js").Figures} Figures */
 
 const MOST_PARTS = 10;
 const SETTINGS = ["from", "to", "zone"];
 
 export function watchProfile() {
-  aim(/** @type {HTMLAnchorElement} */ (byId("profile-back")), () =>
-    linkTo(Object.fromEntries(["page", "name", "with", "from", "to", "align"].map((name) => [name, ""]))),
-  );
+  aim(/** @type {HTMLAnchorElement} */ (byId("profile-back")), () => linkTo(NO_PROFILE));
   const zones = ["UTC", ...Intl.supportedValuesOf("timeZone")];
   fill(byId("profile-zone"), ...zones.map((value) => el("option", { value }, value.replaceAll("_", " "))));
   for (const name of SETTINGS) {
     const input = inputById(`profile-${name}`);
     input.onchange = () => input.validity.valid && location.assign(linkTo({ [name]: input.value }));
   }
-  byId("profile-compare").onsubmit = (event) => {
-    event.preventDefault();
-    const input = inputById("profile-other");
-    location.assign(linkTo({ with: [...comparedNames(), input.value.trim()].join("\n") }));
-    input.value = "";
-  };
 }
 
 /**
@@ -42,12 +36,14 @@ export function showProfile(profile, largestRows) {
     fill(byId("profile-name"), el("bdi", {}, setting("name")));
     return say("profile-note", "No rollup adds up all regions. Choose one above.");
   }
-  const { kind, subjects, narrowed, canAlign, aligned } = profile;
+  const { scene, kind, subjects, narrowed, figures } = profile;
+  const worldwide = scene.privacy.key.some((field) => isPlaceField(field) && field !== kind && !(field in narrowed));
   fill(
     byId("profile-name"),
     el("bdi", {}, subjects[0]?.title),
     el("span", {}, kind),
     ...labelsOf(new Map(Object.entries(narrowed))),
+    worldwide && el("span", {}, "Worldwide"),
   );
   say("profile-note", noteOn(profile));
   for (const [name, value] of Object.entries({ from: profile.from, to: profile.to, zone: profile.zone })) {
@@ -56,23 +52,34 @@ export function showProfile(profile, largestRows) {
       input.append(el("option", { value }, value));
     if (input !== document.activeElement) input.value = value;
   }
-  byId("profile-compare").hidden = subjects.length > MOST_COMPARED;
-  inputById("profile-other").placeholder = `Another ${kind}`;
-  if (inputById("profile-other") !== document.activeElement) {
-    const others = new Map(
-      largestRows.flatMap((row) =>
-        String(row[kind] ?? "")
-          .split("; ")
-          .map((name) => [name, row]),
-      ),
-    );
-    const isTitled = !["artist", "album", "label"].includes(kind);
-    fill(
-      byId("profile-others"),
-      ...[...others].map(([value, row]) => el("option", { value, label: String((isTitled && row.title) || value) })),
-    );
-  }
-  byId("profile-align").hidden = !canAlign;
+  say("days-note", profile.refusal);
+  showCompare(profile, largestRows);
+  showSources(profile);
+  byId("profile-align").hidden = !figures?.canAlign;
+  for (const id of ["profile-figures", "profile-parts"]) byId(id).hidden = !figures;
+  if (!figures) return;
+  showAlignment(figures);
+  showTotals(figures);
+  showTrends(figures);
+  showParts(figures);
+}
+
+/** @param {Profile} profile */
+function showSources({ sources, source }) {
+  byId("profile-sources").hidden = sources.length < 2;
+  showLinks(
+    byId("profile-sources"),
+    sources.map(({ id, label }) => ({
+      id,
+      target: () => linkTo({ source: id }),
+      current: id === source.id,
+      content: [label],
+    })),
+  );
+}
+
+/** @param {Figures} figures */
+function showAlignment({ aligned }) {
   showLinks(
     byId("profile-align"),
     Object.entries({ "": "By the clock", release: "Since release" }).map(([align, label]) => ({
@@ -82,22 +89,24 @@ export function showProfile(profile, largestRows) {
       content: [label],
     })),
   );
-  showTotals(profile);
-  showTrends(profile);
-  showParts(profile);
 }
 
 /** @param {Profile} profile */
-function noteOn({ subjects, hourly }) {
+function noteOn({ scene, figures, rollupRefusal }) {
+  if (!figures) return "";
+  const { subjects, hourly, source } = figures;
   const missing = Math.max(...subjects.map(({ total }) => total?.missing_minutes ?? 0));
   return [
+    rollupRefusal && `These figures add up its tracks, which have more noise than its own rollup. ${rollupRefusal}`,
+    source.minute < scene.minute &&
+      `This rollup is published ${source.view.publish}, and counts through ${formatDay(source.minute)} ${formatClock(source.minute)} UTC.`,
     ...subjects
       .filter(({ unknown }) => unknown)
       .map(
         ({ name }) =>
           `"${name}" is neither listed today nor in the catalogue. A misspelt id, or a title in its place, reads as noise.`,
       ),
-    missing > 0 && `Up to ${formatLength(missing)} have no release, and are left out.`,
+    missing > 0 && `Up to ${formatExactLength(missing)} have no release, and are left out.`,
     subjects.some(({ periods }) => periods.some((row) => row.delayed)) &&
       `The feed was delayed in some ${hourly ? "hours" : "days"}, so a rise or fall there may be the feed's.`,
   ]
@@ -105,9 +114,10 @@ function noteOn({ subjects, hourly }) {
     .join(" ");
 }
 
-/** @param {Profile} profile */
-function showTotals({ subjects, unit, aligned, sharedMinutes, to, today }) {
-  const counted = unit.caps.per_key === 1 ? "Daily listeners of its tracks, added up" : "Events";
+/** @param {Figures} figures */
+function showTotals({ subjects, source: { id, view, type }, aligned, sharedMinutes, to, ongoing }) {
+  const listeners = `Daily listeners${id === "tracks" ? " of its tracks" : ""}, added up`;
+  const counted = (view.caps.per_key === 1 ? listeners : "Events") + (type ? ` (only ${type})` : "");
   keep(
     byId("profile-totals"),
     subjects.map((subject, place) => ({ id: subject.name, subject, place })),
@@ -133,16 +143,16 @@ function showTotals({ subjects, unit, aligned, sharedMinutes, to, today }) {
       fill(interval, answer && `${answer.interval} `, answer && qualityOf(answer));
       const span = aligned
         ? `in the first ${formatExactLength(sharedMinutes)} since release on ${released}`
-        : to < today
-          ? `from ${from} to ${to}`
-          : `${from === released ? "since release on" : "from"} ${from}`;
+        : ongoing
+          ? `${from === released ? "since release on" : "from"} ${from}`
+          : `from ${from} to ${to}`;
       const gap = total?.missing_minutes ? `, less ${formatExactLength(total.missing_minutes)} without counts` : "";
       fill(since, `${counted} ${span}${gap}`);
     },
   );
 }
 
-/** @param {Profile} profile */
+/** @param {Figures} figures */
 function showParts({ breakdowns }) {
   fill(
     byId("profile-parts"),

@@ -2,19 +2,19 @@ import { CHOSEN, FILTER, setting, valuesOf } from "./address.js";
 import { ifAbsent, Problem, read, urlOf } from "./api.js";
 import { columnsFor, groupsAmong } from "./catalogue.js";
 import { haveSameFields, idOfView, subjectOf, viewsOf } from "./keys.js";
-import { DAY, formatDay, formatMinute, parseMinute } from "./time.js";
+import { DAY, formatDay, formatMinute, isDay, parseMinute } from "./time.js";
 
 /**
  * The latest release of the day that the address names. A day that is still to come gives its first minute.
+ * A profile has days and a zone of its own, which may reach past that day.
  * @param {string} address
  * @param {number | undefined} latest
  */
 export function minuteToShow(address, latest) {
   const day = setting("day", address);
-  if (!day) return latest;
-  const midnight = parseMinute(`${day}T00:00:00Z`);
-  if (!(midnight >= 0) || formatDay(midnight) !== day)
-    throw new Problem(400, `There are no counts for the day ${day}.`);
+  if (!day || setting("page", address)) return latest;
+  if (!isDay(day)) throw new Problem(400, `There are no counts for the day ${day}.`);
+  const midnight = parseMinute(day);
   return Math.max(midnight, Math.min(midnight + DAY - 1, latest ?? Infinity));
 }
 

@@ -12,6 +12,9 @@ export const formatMinute = (minute) => new Date(minute * MILLIS).toISOString().
 /** @param {number} minute */
 export const formatDay = (minute) => formatMinute(minute).slice(0, 10);
 
+/** @param {string} text */
+export const isDay = (text) => parseMinute(text) >= 0 && formatDay(parseMinute(text)) === text;
+
 /** @param {number} minute */
 export const formatClock = (minute) => formatMinute(minute).slice(11, 16);
 
@@ -49,3 +52,10 @@ export function startOfDay(day, timeZone) {
   while (dates.format(minute * MILLIS) < day) minute += HOUR / 4;
   return minute;
 }
+
+/**
+ * The offset from UTC at which a day begins with this minute.
+ * @param {number} minute
+ */
+export const zoneWithMidnightAt = (minute) =>
+  minute % DAY <= DAY / 2 ? `-${formatClock(minute)}` : `+${formatClock(DAY - (minute % DAY))}`;

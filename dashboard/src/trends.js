@@ -1,12 +1,12 @@
 // The chart of a profile: a line and its 95% interval for each subject, by the hour or the day.
-import { answerOf, qualityOf } from "./answers.js";
+import { answerAsDrawn, qualityOf } from "./answers.js";
 import { byId, el, fill, say } from "./dom.js";
 import { estimateOf, figureOf, formatNumber } from "./figures.js";
 import { areMostlyEstimated } from "./points.js";
 import { DAY, formatMinute, HOUR, parseMinute } from "./time.js";
 import uPlot from "./uPlot.esm.js";
 
-/** @typedef {import("./profile.js").Profile} Profile */
+/** @typedef {import("./profile-figures.js").Figures} Figures */
 
 const compact = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 });
 
@@ -17,21 +17,23 @@ let resizing;
 
 /**
  * Each subject's rows by their period, which counts from its first day, and each period's name.
- * @param {Profile} profile
+ * @param {Figures} figures
  */
 function periodsOf({ subjects, hourly, aligned }) {
   /** @type {Map<number, string>} */
   const names = new Map();
+  const period = hourly ? HOUR : DAY;
   const rows = subjects.map(
     ({ from, releasedAt, periods }) =>
       new Map(
         periods.map((row) => {
           const last = parseMinute(row.minute);
-          const start = String(row.period_start ?? formatMinute(last - (last % (hourly ? HOUR : DAY))));
+          const start = String(row.period_start ?? formatMinute(last - (last % period)));
           // Hours are counted as they pass, so that one which the clocks repeat keeps a place of its own.
           const midnight = `${from}T00:00:00${String(periods[0]?.period_start ?? "").slice(19) || "Z"}`;
-          const place = hourly
-            ? Math.ceil((parseMinute(start) - ((aligned && releasedAt) || parseMinute(midnight))) / HOUR)
+          const origin = (aligned && releasedAt) || (hourly && parseMinute(midnight));
+          const place = origin
+            ? Math.ceil((parseMinute(start) - origin) / period)
             : (parseMinute(start.slice(0, 10)) - parseMinute(from)) / DAY;
           const byClock = start.slice(5, hourly ? 16 : 10).replace("T", " ");
           names.set(place, aligned ? `${hourly ? "Hour" : "Day"} ${place + 1}` : byClock);
@@ -44,17 +46,17 @@ function periodsOf({ subjects, hourly, aligned }) {
   return { names, rows, places: [...Array(length).keys()].map((step) => first + step) };
 }
 
-/** @param {Profile} profile */
-export function showTrends(profile) {
-  const { subjects, hourly } = profile;
-  const { names, rows, places } = periodsOf(profile);
+/** @param {Figures} figures */
+export function showTrends(figures) {
+  const { subjects, hourly, aligned, source } = figures;
+  const { names, rows, places } = periodsOf(figures);
   const estimated = areMostlyEstimated(
     subjects.flatMap(({ periods }) => periods),
     "change",
   );
   say(
     "trends-legend",
-    `${estimated ? "Estimated events" : "Count after caps"} per ${hourly ? "hour" : "day"}, with 95% intervals. A ring marks a period that is unfinished or was delayed.${estimated ? " A gap is a period without an estimate: point at it for its count." : ""}`,
+    `${estimated ? "Estimated events" : "Count after caps"} per ${hourly ? "hour" : "day"}, with 95% intervals. A ring marks a period that is unfinished or was delayed.${estimated ? " A gap is a period without an estimate: point at it for its count." : ""}${aligned ? " Each starts at its own release, so the dates set only how many days are shown." : ""}`,
   );
   const frame = byId("trends");
   const size = () => ({ width: frame.clientWidth, height: frame.clientHeight });
@@ -148,8 +150,9 @@ export function showTrends(profile) {
     if (place === undefined) return fill(byId("trends-readout"));
     const lines = subjects.map(({ title }, subject) => {
       const row = rows[subject]?.get(place);
-      const answer = answerOf(row, "change");
-      const part = row?.missing_minutes ? " so far" : "";
+      const answer = answerAsDrawn(row, "change", estimated);
+      const running = row && parseMinute(row.minute) === source.minute;
+      const part = !row?.missing_minutes ? "" : running ? " so far" : " in part of the period";
       return (
         answer &&
         el(

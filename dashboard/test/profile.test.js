@@ -1,7 +1,7 @@
 // The pages of albums, artists and tracks, on a cluster without noise. Two albums come out a day apart, at 05:00 UTC.
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { follow, PHONE, shows, startDashboard } from "./browser.js";
+import { alter, follow, PHONE, shows, startDashboard } from "./browser.js";
 
 const { cluster, open } = await startDashboard(
   `privacy.epsilon = 1e7\nestimate.share = 0\nrollups = [{key = ["track"], share = 0.2}, {key = ["track", "type"], share = 0.2}]`,
@@ -25,6 +25,12 @@ for (const [time, listeners, track, region, type] of /** @type {const} */ ([
 }
 await cluster.advanceTo("2026-03-07T06:00:00Z");
 
+/** @type {(page: import("./browser.js").Page, text: string) => Promise<void>} */
+async function compareWith(page, text) {
+  await page.getByLabel("Compare with").fill(text);
+  await page.keyboard.press("Enter");
+}
+
 test("leads from a track to its album, with its total since release by region and by type", async () => {
   const page = await open({ "key.track": "a1" }, PHONE);
   await follow(page, "Low Tide");
@@ -39,8 +45,7 @@ test("leads from a track to its album, with its total since release by region an
 
 test("sets two albums side by side, by the clock or by hours since release", async () => {
   const page = await open({ page: "album", name: "Low Tide" });
-  await page.getByLabel("Compare with").fill("High Noon");
-  await page.keyboard.press("Enter");
+  await compareWith(page, "High Noon");
   await shows(page, "#profile-totals", /High Noon✕140.*from 2026-03-06/);
   await follow(page, "Since release");
   await shows(page, "#profile-totals", /High Noon✕790.*first 30 hours since release on 2026-03-05/);
@@ -81,7 +86,81 @@ test("takes any days in any time zone, and says what has no release", async () =
 test("names a track by its title, and says so when a name is unknown", async () => {
   await shows(await open({ page: "track", name: "a2" }), "#profile-totals", /Velvet.*200.*since release/);
   await shows(await open({ page: "track", name: "Velvet" }), "#profile-note", "a title in its place");
-  await shows(await open({ page: "album", name: "Low Tide", with: "Nothing" }), "#problem", `album "Nothing"`);
+  await shows(await open({ page: "album", name: "Low Tide", with: "Nothing" }), "#compare-note", `album "Nothing"`);
+  await shows(await open({ page: "album", name: "Nothing" }), "#problem", `There is no album "Nothing"`);
+});
+
+test("compares with a track that is given by its title", async () => {
+  const page = await open({ page: "track", name: "a1" });
+  await compareWith(page, "Cellar");
+  await shows(page, "#compare-note", `no track "Cellar"`);
+  await compareWith(page, "Attic");
+  await shows(page, "#profile-totals > :nth-child(2):last-child", /^Attic✕140/);
+});
+
+test("reaches past the UTC day from which it was opened", async () => {
+  const page = await open({ day: "2026-03-06", "key.track": "a1" });
+  await shows(page, "#figures", "23:00 through 23:59");
+  await follow(page, "Ada");
+  await shows(page, "#profile-totals .value", /^1,200$/);
+  await page.getByLabel("Time zone").selectOption("America/Los_Angeles");
+  await shows(page, "#profile-totals .value", /^1,600$/);
+  await shows(
+    await open({ day: "2026-03-05", page: "artist", name: "Bo", to: "2026-03-06" }),
+    "#profile-totals",
+    "790",
+  );
+});
+
+test("reads out the count where it draws counts", async () => {
+  const page = await open({});
+  await alter(page, /v1\/series/, (body) => {
+    const answer = JSON.parse(body);
+    const estimate = {
+      change_estimate: 77,
+      change_estimate_low: 70,
+      change_estimate_high: 80,
+      change_saturated: false,
+    };
+    Object.assign(answer.rows.at(-1), estimate);
+    return JSON.stringify(answer);
+  });
+  await shows(page, "#figures", "Events in the day");
+  await page.evaluate(() => location.assign("#page=artist&name=Bo"));
+  await shows(page, "#trends-legend", "Count after caps");
+  await page.locator("#trends").press("ArrowLeft");
+  await shows(page, "#trends-readout", /^03-07Bo 50 so far/);
+});
+
+test("keeps a track's country over several days, and says when a page is worldwide", async () => {
+  const page = await open({ "key.track": "a1", "key.region": "DE" }, PHONE);
+  await page.getByRole("link", { name: "Over several days" }).click();
+  await shows(page, "#profile-name", "Germany");
+  await shows(page, "#profile-totals .value", /^400$/);
+  assert.equal(await page.evaluate(() => scrollY), 0);
+  await page.getByRole("combobox", { name: "region" }).selectOption("");
+  await shows(page, "#profile-name", "Worldwide");
+});
+
+test("keeps its controls when the days are refused", async () => {
+  const page = await open({ page: "artist", name: "Ada", to: "2026-03-05" });
+  await page.getByLabel("First day").fill("2026-03-06");
+  await shows(page, "#days-note", "not after the last");
+  assert.equal(await page.locator("#profile-totals").isVisible(), false);
+  await page.getByLabel("Last day").fill("2026-03-06");
+  await shows(page, "#profile-totals .value", /^1,200$/);
+  await page.getByLabel("First day").fill("2020-03-06");
+  await shows(page, "#days-note", "400");
+});
+
+test("keeps its figures when a compared name is misspelt", async () => {
+  const page = await open({ page: "artist", name: "Ada" });
+  await compareWith(page, "bo");
+  await shows(page, "#compare-note", `no artist "bo"`);
+  await shows(page, "#profile-totals > :only-child", /Ada.*1,600/);
+  await compareWith(page, "Bo");
+  await shows(page, "#profile-totals", /Bo✕840/);
+  assert.equal(await page.locator("#compare-note").textContent(), "");
 });
 
 test("aligns albums by their times of release, whatever the date of an earlier single", async () => {
@@ -95,6 +174,35 @@ test("aligns albums by their times of release, whatever the date of an earlier s
   await shows(page, "#profile-totals", /Low Tide\D*1,600.*first 25 hours since release on 2026-03-06.*High Noon/);
   // Its next 90 plays came in its 26th hour, which the newer album has not had yet.
   await shows(page, "#profile-totals", /High Noon✕700.*first 25 hours since release on 2026-03-05/);
-  for (let hour = 49; hour >= 3; hour--) await page.locator("#trends").press("ArrowLeft");
-  await shows(page, "#trends-readout", /^Hour 3Low Tide 0 .*High Noon 700 /);
+  // High Noon's first plays came 90 minutes after its release.
+  for (const zone of ["UTC", "Asia/Kathmandu"]) {
+    const zoned = await open({ page: "album", name: "Low Tide", with: "High Noon", align: "release", zone });
+    await shows(zoned, "#profile-totals", "High Noon");
+    for (let hour = 48; hour >= 1; hour--) await zoned.locator("#trends").press("ArrowLeft");
+    await shows(zoned, "#trends-readout", /^Hour 1Low Tide 1,200 .*High Noon 0 /);
+    await zoned.locator("#trends").press("ArrowRight");
+    await shows(zoned, "#trends-readout", /^Hour 2Low Tide 0 .*High Noon 700 /);
+  }
+});
+
+test("counts days from the time of release too", async () => {
+  await cluster.call("operator", "catalogue", [
+    { track: "a1", album: "Low Tide", released: "2026-03-06T04:43Z" },
+    { track: "b1", album: "High Noon", released: "2026-03-04T22:00Z" },
+  ]);
+  const page = await open({ page: "album", name: "Low Tide", with: "High Noon", align: "release", from: "2026-03-03" });
+  await shows(page, "#trends-legend", "per day");
+  for (let day = 3; day >= 1; day--) await page.locator("#trends").press("ArrowLeft");
+  await shows(page, "#trends-readout", /^Day 1Low Tide 1,400 .*High Noon 700 /);
+});
+
+test("asks which track is meant when two have the title", async () => {
+  await cluster.call("operator", "catalogue", [
+    { track: "a2", title: "Attic", artist: "Ada" },
+    { track: "b1", title: "Attic", artist: "Bo" },
+  ]);
+  const page = await open({ page: "track", name: "a1" });
+  await compareWith(page, "Attic");
+  await page.locator("#compare-note a", { hasText: "Bo" }).click();
+  await shows(page, "#profile-totals", /Attic✕840/);
 });

@@ -54,6 +54,8 @@ interface View {
   max_stddev: number;
   min_threshold: number;
   publish?: "minutely" | "hourly" | "daily" | "watched";
+  /** The only types of event that it counts, if it is filtered by type. */
+  types?: string[];
 }
 
 interface Privacy extends View {

@@ -1,0 +1,135 @@
+// Reads a profile's totals, periods and breakdowns from one source, over the days that the address asks for.
+import { setting } from "./address.js";
+import { answerOf } from "./answers.js";
+import { ifAbsent, Problem, readRows, refusalOf, urlOf } from "./api.js";
+import { inUnitOf } from "./figures.js";
+import { viewsOf } from "./keys.js";
+import { viewWith } from "./sources.js";
+import { DAY, formatDay, formatMinute, isDay, parseMinute, zoneWithMidnightAt } from "./time.js";
+
+const USUAL_DAYS = 7;
+/** A release's page starts at the release for so long. */
+const NEW_FOR_DAYS = 56;
+const MOST_DAYS_BY_HOUR = 3;
+
+/** @typedef {import("./profile.js").Topic} Topic */
+/** @typedef {import("./sources.js").Source} Source */
+
+/** @type {(day: string, days: number) => string} */
+const daysAfter = (day, days) => formatDay(parseMinute(day) + days * DAY);
+
+/** @type {(from: string, to: string) => number} */
+const daysFrom = (from, to) => (parseMinute(to) - parseMinute(from)) / DAY + 1;
+
+/**
+ * @param {Topic} topic
+ * @param {Source} source
+ */
+export function daysOf({ scene: { address }, zone, subjects }, { minute }) {
+  const today = new Date(formatMinute(minute)).toLocaleDateString("sv", { timeZone: zone });
+  const last = setting("to", address) || setting("day", address) || today;
+  const to = isDay(last) && last > today ? today : last;
+  const released = subjects[0]?.released;
+  const isNew = released && released <= to && daysFrom(released, to) <= NEW_FOR_DAYS;
+  const from = setting("from", address) || (isNew ? released : daysAfter(isDay(to) ? to : today, 1 - USUAL_DAYS));
+  return { from, to, today };
+}
+
+/**
+ * @param {Topic} topic
+ * @param {Source} source
+ */
+export async function loadFigures(topic, source) {
+  const { scene, kind, zone, narrowed, subjects } = topic;
+  const { minute, view, type } = source;
+  const { from, to, today } = daysOf(topic, source);
+  if (!isDay(from) || !isDay(to) || from > to)
+    throw new Problem(400, `The first day must be a date that is not after the last, ${to}.`);
+  const days = daysFrom(from, to);
+  const canAlign = subjects.length > 1 && subjects.every((one) => one.start <= minute);
+  const aligned = canAlign && setting("align", scene.address) === "release";
+  const given = { ...narrowed, ...(type && { type }) };
+  /** @type {(name: string | undefined, groupBy?: string[]) => object} */
+  const sumOf = (name, groupBy = []) => ({ keys: [{ [kind]: name, ...given }], group_by: groupBy });
+
+  /**
+   * @param {string} first
+   * @returns {{minute: string, since: string, zone: string}} the options of a look-up of so many days from this one
+   */
+  function daysAt(first) {
+    const last = daysAfter(first, days - 1);
+    return { minute: last < today ? last : formatMinute(minute), since: first, zone };
+  }
+  /**
+   * The node cuts periods from a zone's midnight, so this series is asked in the zone whose midnight is the release.
+   * @param {number} release
+   */
+  const seriesSince = (release) => ({
+    from: formatMinute(release),
+    to: formatMinute(Math.min(minute, release + days * DAY - 1)),
+    zone: zoneWithMidnightAt(release),
+  });
+  // Aligned totals stand side by side, so each covers only as long as the newest has been out.
+  const sharedMinutes = Math.min(days * DAY, ...subjects.map(({ start }) => minute + 1 - start));
+  /** @param {number} start */
+  const spanOfTotal = (start) =>
+    aligned ? { minute: formatMinute(start + sharedMinutes - 1), since: `${sharedMinutes}m`, zone } : daysAt(from);
+  // A young cluster has fewer days than were asked for.
+  const covered = aligned
+    ? undefined
+    : await readRows(urlOf("counts"), { ...daysAt(from), ...sumOf(subjects[0]?.name) }).catch(ifAbsent);
+  const hourly = view.publish !== "daily" && days - (covered?.[0]?.missing_minutes ?? 0) / DAY <= MOST_DAYS_BY_HOUR;
+  const courses = await Promise.all(
+    subjects.map(async (one) => {
+      const first = (aligned && one.released) || from;
+      const span =
+        aligned && one.releasedAt ? seriesSince(one.releasedAt) : { from: first, to: daysAt(first).minute, zone };
+      const [totals, periods] = await Promise.all([
+        readRows(urlOf("counts"), { ...spanOfTotal(one.start), ...sumOf(one.name) }).catch(ifUnpublished),
+        readRows(urlOf("series"), { ...span, per: hourly ? "1h" : "1d", ...sumOf(one.name) }).catch(ifUnpublished),
+      ]);
+      return { ...one, from: first, total: totals.map(inUnitOf(view))[0], periods: periods.map(inUnitOf(view)) };
+    }),
+  );
+
+  const qualifiers = [...new Set(viewsOf(scene.privacy).flatMap(({ key }) => key.slice(1)))];
+  const breakdowns = await Promise.all(
+    qualifiers.flatMap((field) => {
+      const isOpen = !scene.columns.includes(field) && !(field in given);
+      const parts = isOpen && viewWith(scene, type ? [field, "type"] : [field]);
+      const question = { ...spanOfTotal(subjects[0]?.start ?? minute), ...sumOf(subjects[0]?.name, [field]) };
+      return parts ? loadBreakdown(field, parts, question) : [];
+    }),
+  );
+  const ongoing = to === today && view.publish !== "daily";
+  return { source, to, ongoing, hourly, canAlign, aligned, sharedMinutes, subjects: courses, breakdowns };
+}
+
+/** @typedef {Awaited<ReturnType<typeof loadFigures>>} Figures */
+
+/**
+ * A release may lie before the cluster, or past its retention.
+ * @param {unknown} error
+ * @returns {Row[]}
+ */
+function ifUnpublished(error) {
+  if (error instanceof Problem && [404, 410].includes(error.status)) return [];
+  throw error;
+}
+
+/**
+ * A breakdown reads many times the keys of its total, so it may be refused where that is not.
+ * @param {string} id the field
+ * @param {View} view
+ * @param {object} question
+ */
+async function loadBreakdown(id, view, question) {
+  /** @param {Row} row */
+  const size = (row) => answerOf(row, "change")?.value ?? -Infinity;
+  try {
+    const rows = await readRows(urlOf("counts"), question);
+    return { id, rows: rows.map(inUnitOf(view)).sort((one, other) => size(other) - size(one)), refusal: "" };
+  } catch (error) {
+    return { id, rows: [], refusal: refusalOf(error) };
+  }
+}
