@@ -95,6 +95,7 @@ bug of the last round of testing: who found it, its cause, the fix and the test.
 | | [cold-start.md](cold-start.md) | What the compilers cost a starting node, and the first try of an AOT cache |
 | | [ledger-recovery.md](ledger-recovery.md) | Serving before files are checked, catching up, admission by backlogs, warm heirs, and the AOT cache |
 | | [successors.md](successors.md) | Why large ledgers recovered slowly: successors, lent memory, and shares by a node's size |
+| | [slow-followers.md](slow-followers.md) | Bounding what a failover waits for: measuring, pacing and replacing a follower |
 | | [cold-starts.md](cold-starts.md) | What the wait after a power cut is made of, and the order in which a node loads |
 | | [real-machines.md](real-machines.md) | Every run on separate machines, up to 997: priorities, a retry storm, slow machines, running out of memory, and the cost of a message |
 | Reviews | [privacy-review.md](privacy-review.md) | Two attempts to break the proof and its code, the second on self-set caps, pacing and bounded state |

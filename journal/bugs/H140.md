@@ -1,13 +1,15 @@
-# H140: a slow follower is kept until its shard needs it (open)
+# H140: a slow follower was kept until its shard needed it
 
-**How it showed.** In [the whole day](../whole-day.md#the-whole-day) on 246 servers, the machine that led ledger 278 was lost. Events and releases then waited 470 s, and went on with no operator.
+**Found by** [the whole day](../whole-day.md#the-whole-day) on 246 servers. A model that had not written the code then showed it on one machine.
 
-**Cause, as far as it is known.** One of the two other copies was on a machine whose host took 30% of its core. That node had given up all its leads, and had been behind for a quarter of an hour, in the end by 1 GB of effects.
-A backlog slows a shard only if its majority needs that copy, and the controller moves no copy for a backlog. So the shard had in effect only two copies before the loss. Afterwards the new leader answered `busy`, and a third copy became a voter only 448 s later.
+**How it showed.** The machine that led ledger 278 was lost, and events and releases waited 470 s. One of the two other copies was on a machine whose host took 30% of its core, and had been behind for a quarter of an hour.
+On one machine, a node of four could receive only 4 Mbit/s. Killing another then cost 35 s to over 75 s, and `status` had named no problem.
 
-**Not traced.** The slow node had no idle time during the whole stall, although the cluster took no events, and its backlog had not shrunk after three minutes. Over two fifths of its time was the kernel's. Another such node had received half as many bytes again as its neighbours.
-The guess is that resent log entries, or rows for its counters, keep such a node from its checkpoints.
+**Cause.** A backlog slowed a shard only if its majority needed that copy, and the controller moved no copy for one. Nothing measured what a follower had yet to receive. So the shard had in effect only two copies before the loss.
 
-**What should mend it.** The controller should replace a copy that stays behind, as it does a dead one, while the shard's other two are sound.
+**Fix.** The leader measures each follower's lag and speed, and holds intake to the pace of one that loses ground. The controller replaces a copy that stays behind. [slow-followers.md](../slow-followers.md) has the design and the runs.
+Three twins went with it: a member that is up but left out of the voters was never replaced, nor was a slow node's counter copy, and `maintenance begin` overlooked a slow follower.
 
-**Tests.** None. It has not been reproduced on one machine or in the simulation.
+**Cost.** A slow node now slows its shards, for about 40 s where another node can take its copies, and for as long as it is slow where none can. Naming and replacing a slow follower wait for level 5.
+
+**Tests.** `SlowFollowersTest` for the pace, `SlowFollowerTest` for the measure on Ratis, and `LaggingCopiesTest` for the controller.

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.cli.local.FreePorts;
 import hushcount.cli.setup.ClusterDirectory;
+import hushcount.cli.setup.JoinSecret;
+import hushcount.fixtures.KnownBug;
 import hushcount.fixtures.Lengthy;
 import hushcount.server.admin.Status;
 import hushcount.server.identity.Role;
@@ -101,6 +103,65 @@ class JoinIT {
         assertThat(cli.run("status", "--dir", "prod").ok()).contains("WITHHELD").doesNotContain("n2");
         cli.run("admin", "begin", "--first-start", "--dir", "prod").ok();
         second.await(() -> second.err().contains("Node n2 of cluster"));
+    }
+
+    @Test
+    @KnownBug(ids = "O260", shownBy = "the members once the drain has succeeded")
+    void drainingAllButSomeNodesAlsoDrainsOneThatJoinsMeanwhile() throws IOException {
+        try (Drill drill = new Drill(work, 4, Drill.EXACT, START)) {
+            // The copies of n4 have nowhere to go until this ends.
+            drill.run("admin", "maintenance", "begin", "n1").ok();
+            Cli.Run job = Cli.in(work)
+                    .start("admin", "drain", "--wait=10m", "--all-but", "n1,n2,n3", "--dir", drill.cluster.directory());
+            started.add(job);
+            job.await(() -> job.out().contains("Draining n4"));
+            drill.run("admin", "add-node", "127.0.0.1:" + FreePorts.find(1)).ok();
+            drill.run("admin", "maintenance", "end").ok();
+            drill.playUntil("the drain's end", _ -> !job.process().isAlive());
+            job.ok();
+            assertThat(drill.api(Role.OPERATOR).status().nodes())
+                    .as("the members once the drain has succeeded")
+                    .hasSize(3);
+        }
+    }
+
+    @Test
+    @KnownBug(ids = "R260", shownBy = "the data's own disk")
+    void aDrainedNodeJoinsAgainOnItsOwnDisk() throws IOException {
+        try (Drill drill = new Drill(work, 3, Drill.EXACT, START)) {
+            drill.run("admin", "new-join-secret").ok();
+            Path secret = new ClusterDirectory(drill.cluster.directory()).joinSecretFile();
+            Path data = Files.createDirectory(work.resolve("linked")).resolve("data");
+            Files.createSymbolicLink(data, Files.createDirectory(work.resolve("disk")));
+            int port = FreePorts.find(1);
+            start("linked", secret, port);
+            drill.playUntilSettled(4);
+            drill.run("admin", "drain", "n4").ok();
+            drill.playUntilSettled(3);
+            stopNodes();
+            drill.await("the node to join again", () -> {
+                if (!started.getLast().process().isAlive()) {
+                    start("linked", secret, port);
+                }
+                return drill.api(Role.OPERATOR).status().nodes().size() == 4;
+            });
+            assertThat(data).as("the link to the data's own disk").isSymbolicLink();
+        }
+    }
+
+    @Test
+    @KnownBug(ids = "H260", shownBy = "the members that a new machine asks")
+    void theSecretNamesTheMachinesThatReplaceTheFirst() throws IOException {
+        try (Drill drill = new Drill(work, 3, Drill.EXACT, START)) {
+            drill.run("admin", "new-join-secret").ok();
+            Path secret = new ClusterDirectory(drill.cluster.directory()).joinSecretFile();
+            start("successor", secret, FreePorts.find(1));
+            drill.awaitStatus("the fourth node", status -> status.nodes().size() == 4);
+            drill.run("admin", "drain", "n1").ok();
+            assertThat(JoinSecret.read(secret).members())
+                    .as("the members that a new machine asks")
+                    .anyMatch(node -> node.id().equals("n4"));
+        }
     }
 
     private Cli.Run start(String folder, Path secret, int port) {

@@ -41,20 +41,20 @@ import tools.jackson.databind.JsonNode;
  * {@code caps.prefer_known_keys} and no rollup, so its open day has preferred keys.
  */
 class StoredFormatsIT {
-    private static final Path FORMATS = Cli.ROOT.resolve("cli/src/test/formats");
-    private static final String RECORD = "record.json";
+    static final Path FORMATS = Cli.ROOT.resolve("cli/src/test/formats");
+    static final String RECORD = "record.json";
     private static final String THREE_NODES = "-three-nodes.zip";
     private static final String BACKUP = "backup";
     /** Unpacking makes a new authority, so the one that the backup is sealed for is kept apart. */
-    private static final String BACKUP_KEY = "backup.key";
+    static final String BACKUP_KEY = "backup.key";
 
-    private static final Instant MIDNIGHT = Instant.parse("2026-03-06T00:00:00Z");
+    static final Instant MIDNIGHT = Instant.parse("2026-03-06T00:00:00Z");
     /** Past the first day's lateness, so the ledgers have forgotten that day and written snapshots. */
     private static final Instant OPEN_MINUTE = MIDNIGHT.plus(ofMinutes(70));
 
     private static final Instant LATE_MINUTE = OPEN_MINUTE.minus(ofMinutes(15));
 
-    private static final String SETTINGS = """
+    static final String SETTINGS = """
             privacy.epsilon = 200
             estimate.share = 0.2
             rollups = [{key = ["track"], share = 0.3}]
@@ -64,7 +64,7 @@ class StoredFormatsIT {
 
     private static final String LARGE_SELF_SET_CAPS = "caps = {expected_events = 1500, per_key = 3}";
 
-    private static final String CATALOGUE = """
+    static final String CATALOGUE = """
             track,title,artist,album,released
             t1,First,Ada,Low Tide,2020-01-01
             t2,Second,Åke,Low Tide,2026-03-06
@@ -212,7 +212,7 @@ class StoredFormatsIT {
     }
 
     /** A few keys are listed, most are tiny, a few listeners reach their caps, and one is heavy. */
-    private static List<Play> plays(Instant time) {
+    static List<Play> plays(Instant time) {
         Random random = new Random(time.getEpochSecond());
         Stream<Play> heavy = Stream.generate(() ->
                         new Play(Long.toHexString(random.nextLong()), "heavy", "t" + random.nextInt(400), "US", time))
@@ -227,7 +227,7 @@ class StoredFormatsIT {
         return Stream.concat(others, heavy).toList();
     }
 
-    private static Map<String, JsonNode> read(LocalCluster cluster, Instant minute) {
+    static Map<String, JsonNode> read(LocalCluster cluster, Instant minute) {
         String day = minute.toString().substring(0, 10);
         Map<String, JsonNode> answers = new TreeMap<>();
         Stream.of(
@@ -244,7 +244,7 @@ class StoredFormatsIT {
         return answers;
     }
 
-    private static void assertReads(LocalCluster cluster, Map<String, JsonNode> answers) {
+    static void assertReads(LocalCluster cluster, Map<String, JsonNode> answers) {
         assertThat(answers)
                 .isNotEmpty()
                 .allSatisfy((path, stored) ->
@@ -265,11 +265,11 @@ class StoredFormatsIT {
         }
     }
 
-    private static List<String> send(LocalCluster cluster, List<Play> plays) {
+    static List<String> send(LocalCluster cluster, List<Play> plays) {
         return new Tally().post(cluster.api(Role.INGEST), plays);
     }
 
-    private static void publishUntil(LocalCluster cluster, Instant time) {
+    static void publishUntil(LocalCluster cluster, Instant time) {
         cluster.setClock(time);
         cluster.awaitPublished(time.minus(ofMinutes(1)));
     }

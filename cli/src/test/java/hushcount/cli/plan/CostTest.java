@@ -2,6 +2,7 @@ package hushcount.cli.plan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.fixtures.KnownBug;
 import hushcount.generator.Shape;
 import hushcount.privacy.Caps;
 import hushcount.privacy.Parameters;
@@ -38,6 +39,15 @@ class CostTest {
 
         assertThat(small.nodes()).isGreaterThan(ample.nodes());
         assertThat(small.diskBytes() / small.nodes()).isBetween(28L << 30, 32L << 30);
+    }
+
+    @Test
+    @KnownBug(ids = "O263", shownBy = "at the best measured rate")
+    void coresFollowTheRateThatRealRunsReached() {
+        machines.peak = 10 * 45_000.0;
+        assertThat(cost(100_000, 30, 120).cores())
+                .as("the cores at the best measured rate")
+                .isGreaterThanOrEqualTo(10);
     }
 
     @Test

@@ -2,6 +2,7 @@ package hushcount.server.tls;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.fixtures.KnownBug;
 import hushcount.rpc.TrustedCertificates;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -40,6 +41,19 @@ class DelegateAuthorityTest {
         chain.addAll(1, TrustedCertificates.read(dir.resolve(TlsFiles.CERTIFICATE)));
 
         assertThat(DelegateAuthority.validFrom(chain)).isEqualTo(secret.validFrom());
+    }
+
+    @Test
+    @KnownBug(ids = "H262", shownBy = "a certificate from a clock that was ahead")
+    void aCertificateThatIsNotValidYetIsReplaced() throws IOException {
+        Certificates root = Certificates.create("test");
+        DelegateAuthority secret = root.delegate();
+        issue(secret, "a.example.com");
+        root.issue(dir, "n1", List.of("a.example.com"), Instant.now().plus(Duration.ofDays(400)));
+        String fromTheFuture = Files.readString(dir.resolve(TlsFiles.CERTIFICATE));
+        assertThat(issue(secret, "a.example.com"))
+                .as("a certificate from a clock that was ahead")
+                .isNotEqualTo(fromTheFuture);
     }
 
     private String issue(DelegateAuthority secret, String host) throws IOException {

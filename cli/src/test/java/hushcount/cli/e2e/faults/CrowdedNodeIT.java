@@ -7,7 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import hushcount.cli.api.Api;
 import hushcount.cli.e2e.Drill;
 import hushcount.cli.e2e.Play;
+import hushcount.cli.local.LocalNode;
+import hushcount.fixtures.Eventually;
+import hushcount.fixtures.KnownBug;
 import hushcount.fixtures.Lengthy;
+import hushcount.fixtures.LoopDisk;
 import hushcount.server.identity.Role;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -15,11 +19,13 @@ import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -93,6 +99,53 @@ class CrowdedNodeIT {
                     .extracting(Future::get)
                     .allMatch(line -> line.endsWith("\"rows\":" + keys + "}"));
         }
+    }
+
+    @Test
+    @KnownBug(ids = "H251", shownBy = "the prompt reader's first line", byChance = true)
+    void readersWhoTakeNothingLeaveRoomForAPromptOne() throws IOException {
+        int keys = 40_000;
+        for (int round = 0; round < 5; round++) {
+            String user = "u" + round + "-";
+            drill.tally.post(
+                    drill.api(Role.INGEST),
+                    IntStream.range(0, keys)
+                            .mapToObj(key -> new Play("e", user + key, "t" + key, "US", START))
+                            .toList());
+        }
+        drill.publishUntil(START.plus(ofMinutes(1)));
+        Api analyst = drill.api(Role.ANALYST);
+        String path = "/v1/releases/stream?rows=true&from=%1$s&to=%1$s".formatted(START);
+        CompletableFuture<Void> mayRead = new CompletableFuture<>();
+        try (ExecutorService readers = Executors.newVirtualThreadPerTaskExecutor()) {
+            try {
+                for (int reader = 0; reader < 8; reader++) {
+                    CompletableFuture<String> first = new CompletableFuture<>();
+                    readers.execute(() -> analyst.lines(path, line -> {
+                        first.complete(line);
+                        mayRead.join();
+                    }));
+                    assertThat(first.completeOnTimeout("", 20, TimeUnit.SECONDS).join())
+                            .as("the prompt reader's first line")
+                            .isNotBlank();
+                }
+            } finally {
+                mayRead.complete(null);
+            }
+        }
+    }
+
+    @Test
+    @KnownBug(ids = "O262", shownBy = "a whole day taken for damaged", byChance = true)
+    void aLackOfFileDescriptorsIsNoDamage() throws IOException {
+        drill.playMinute();
+        drill.publishUntil(START.plus(Duration.ofDays(1)));
+        drill.awaitSettled();
+        LocalNode node = drill.node("n1");
+        LoopDisk.run("prlimit --nofile=3: --pid " + node.pid());
+        assertThat(Eventually.holdsWithin(ofMinutes(1), () -> Drill.hasLogged(node, "is damaged")))
+                .as("a whole day taken for damaged")
+                .isFalse();
     }
 
     private static void write(SocketChannel stranger, String text) {

@@ -22,7 +22,7 @@ import java.util.Set;
 import software.amazon.awssdk.services.s3.S3Client;
 
 /** A real server of S3's protocol on loopback, with one bucket: SeaweedFS, whose command {@code weed} must be on the PATH. */
-final class ObjectStore implements AutoCloseable {
+public final class ObjectStore implements AutoCloseable {
     private static final Map<String, String> KEYS =
             Map.of("AWS_ACCESS_KEY_ID", "test", "AWS_SECRET_ACCESS_KEY", "secret");
     private static final String IDENTITIES = """
@@ -38,15 +38,18 @@ final class ObjectStore implements AutoCloseable {
             "filer.port",
             "filer.port.grpc");
 
-    final String url;
-    final Bucket bucket;
+    public final String url;
+    public final Bucket bucket;
     private final Process server;
     private final S3Client administrator;
 
     ObjectStore(Path work) throws IOException {
+        this(work, FreePorts.find(1));
+    }
+
+    public ObjectStore(Path work, int port) throws IOException {
         Prerequisite.requireProgram("weed");
         Path home = Files.createDirectory(work.resolve("store"));
-        int port = FreePorts.find(1);
         List<String> command = new ArrayList<>(List.of(
                 "weed",
                 "-logtostderr",
@@ -80,23 +83,23 @@ final class ObjectStore implements AutoCloseable {
         }
     }
 
-    String settings() {
+    public String settings() {
         return "store.url = \"" + url + "\"\n";
     }
 
-    static void giveCredentials(LocalNode node) throws IOException {
+    public static void giveCredentials(LocalNode node) throws IOException {
         Files.writeString(
                 node.directory().storeCredentials(),
                 "[default]\naws_access_key_id = test\naws_secret_access_key = secret\n");
     }
 
-    static Cli withCredentials(Cli cli) {
+    public static Cli withCredentials(Cli cli) {
         Map<String, String> variables = new HashMap<>(cli.environment());
         variables.putAll(KEYS);
         return new Cli(cli.launcher(), cli.workDir(), variables);
     }
 
-    Set<String> names(String prefix) {
+    public Set<String> names(String prefix) {
         try {
             return bucket.list(prefix).keySet();
         } catch (IOException e) {

@@ -279,7 +279,10 @@ public final class Snapshotter {
             }
             Directories.deleteTree(files.draft());
             LOGGER.warn("The disk has no room for a snapshot in {}, which waits until it has more", files.directory());
-            shortage = new Shortage(usableBytes(), System.nanoTime());
+            // With bytes to spare it lacked something else, such as inodes, whose return the free bytes will not show.
+            long usableBytes = usableBytes();
+            boolean lacksBytes = usableBytes < 2 * limit.snapshotBytes() + tuning.leastLogBytes();
+            shortage = lacksBytes ? new Shortage(usableBytes, System.nanoTime()) : null;
             notBeforeNanos = System.nanoTime() + tuning.patience().toNanos();
         }
     }

@@ -2,8 +2,11 @@ package hushcount.server.control.orders;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import hushcount.fixtures.KnownBug;
 import hushcount.server.admin.AdminRequest;
+import hushcount.server.admin.Refusal;
 import hushcount.server.control.PaperCluster;
 import hushcount.server.control.status.Diagnosis;
 import hushcount.server.view.LedgerShard;
@@ -79,6 +82,15 @@ class MaintenanceTest {
         cluster.order(new AdminRequest.EndMaintenance(List.of()));
         cluster.settle();
         assertThat(cluster.placements()).anyMatch(placement -> placement.heldBy("n7"));
+    }
+
+    @Test
+    @KnownBug(ids = "O261", shownBy = "a stop beside a full disk")
+    void aNodeIsRefusedBesideAFullDisk() {
+        cluster.fullDisks.addAll(List.of("n2", "n5"));
+        assertThat(catchThrowable(() -> begin("n1")))
+                .as("the refusal of a stop beside a full disk")
+                .isInstanceOf(Refusal.class);
     }
 
     private void begin(String... nodes) {

@@ -2,6 +2,8 @@ package hushcount.server.control.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.fixtures.KnownBug;
+import hushcount.server.admin.AdminRequest;
 import hushcount.server.control.PaperCluster;
 import hushcount.server.control.status.Diagnosis;
 import hushcount.server.view.LedgerShard;
@@ -73,6 +75,16 @@ class LaggingCopiesTest {
         cluster.slow.addAll(List.of("n1", "n2", "n3", "n4"));
         planFor(120);
         assertThat(cluster.placements()).isEqualTo(before);
+    }
+
+    @Test
+    @KnownBug(ids = "H261", shownBy = "the added node's ledgers")
+    void anAddedNodeTakesCopiesThatLackTheMemoryToLoad() {
+        cluster.gated.addAll(List.of("n3", "n4"));
+        cluster.crowded.addAll(cluster.gated);
+        cluster.order(new AdminRequest.AddNode(PaperCluster.node(4, 0)));
+        planFor(120);
+        assertThat(followedBy("n5")).as("the added node's ledgers").isNotEmpty();
     }
 
     private List<LedgerShard> followedBy(String node) {

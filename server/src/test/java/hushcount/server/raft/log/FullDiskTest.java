@@ -32,6 +32,12 @@ class FullDiskTest {
 
             group.assertNothingLost();
             assertThat(group.status("a").term()).as("the term of the one run").isEqualTo(term);
+
+            long before = group.status("a").snapshotIndex();
+            group.node("a").machine().beforeWriting = () -> {};
+            group.await(
+                    "a snapshot although no bytes were freed",
+                    () -> group.status("a").snapshotIndex() > before);
         }
     }
 }
