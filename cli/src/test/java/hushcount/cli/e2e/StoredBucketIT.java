@@ -75,9 +75,8 @@ class StoredBucketIT {
                 assertThat(Eventually.holdsWithin(
                                 Cli.PATIENCE, () -> operator.status().withheld() != null))
                         .isTrue();
-                cluster.setClock(LAST_MINUTE.plus(ofMinutes(10)));
                 admin("restore", store.url, "--key", folder().resolve(BACKUP_KEY));
-                admin("abandon-day");
+                admin("abandon-day", "2026-03-06");
                 admin("restore", store.url, "--key", folder().resolve(BACKUP_KEY));
                 assertReads(
                         cluster,

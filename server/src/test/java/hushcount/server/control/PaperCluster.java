@@ -328,7 +328,7 @@ public final class PaperCluster {
         if (disproven.contains(node)) {
             return new LedgerTrouble(LedgerTrouble.Reason.LACKS_WHAT_WAS_PUBLISHED, "it lacks part");
         }
-        if (gated.contains(node) && crowded.contains(node)) {
+        if (gated.contains(node) && spareMemory.containsKey(node)) {
             return new LedgerTrouble(LedgerTrouble.Reason.LACKS_MEMORY_TO_LOAD, "add nodes");
         }
         return gated.contains(node) ? new LedgerTrouble(LedgerTrouble.Reason.REPLICA, "waiting") : null;

@@ -81,7 +81,7 @@ class LaggingCopiesTest {
     @KnownBug(ids = "H261", shownBy = "the added node's ledgers")
     void anAddedNodeTakesCopiesThatLackTheMemoryToLoad() {
         cluster.gated.addAll(List.of("n3", "n4"));
-        cluster.crowded.addAll(cluster.gated);
+        cluster.gated.forEach(node -> cluster.spareMemory.put(node, 0L));
         cluster.order(new AdminRequest.AddNode(PaperCluster.node(4, 0)));
         planFor(120);
         assertThat(followedBy("n5")).as("the added node's ledgers").isNotEmpty();
