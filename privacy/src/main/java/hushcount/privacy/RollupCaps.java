@@ -39,7 +39,7 @@ public record RollupCaps(
     /** A rollup needs no cap by the hour: the main key's has been applied to its events. */
     Caps beside(Caps ofMainKey) {
         Caps main = ofMainKey.unpriced();
-        int mostOnKey = requireNonNullElse(perKey, main.perKey());
+        int mostOnKey = requireNonNullElse(perKey, inheritedPerKey(main));
         Repeats rule = requireNonNullElse(
                 repeats, mostOnKey > Caps.maxPerKey(main.repeats()) ? Repeats.SQUARED : main.repeats());
         Require.that(
@@ -51,5 +51,13 @@ public record RollupCaps(
                 0,
                 rule,
                 points == null ? main.selfSetting() : null);
+    }
+
+    /** A limit that the cluster chooses can outgrow this rollup's rule long after the settings were accepted. */
+    private int inheritedPerKey(Caps main) {
+        SelfSetting setting = main.selfSetting();
+        return repeats != null && setting != null && setting.perKey() == null
+                ? Math.min(main.perKey(), Caps.maxPerKey(repeats))
+                : main.perKey();
     }
 }

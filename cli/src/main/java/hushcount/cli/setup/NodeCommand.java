@@ -1,5 +1,6 @@
 package hushcount.cli.setup;
 
+import ch.qos.logback.classic.LoggerContext;
 import hushcount.cli.api.Failure;
 import hushcount.env.Environment;
 import hushcount.env.Urgency;
@@ -68,13 +69,14 @@ public final class NodeCommand implements Callable<Integer> {
         Logger log = LoggerFactory.getLogger(NodeCommand.class);
         Thread.setDefaultUncaughtExceptionHandler(
                 (thread, error) -> log.error("Thread {} died", thread.getName(), error));
-        try (DirectoryLock _ = DirectoryLock.acquire(PrivateFiles.createDirectories(dir))) {
+        try (NodeLog output = new NodeLog((LoggerContext) LoggerFactory.getILoggerFactory());
+                DirectoryLock _ = DirectoryLock.acquire(PrivateFiles.createDirectories(dir))) {
             if (joined != null) {
                 joined.prepare();
             }
             PrivateFiles.makePrivate(directory.data());
             Node node = Node.start(directory, bind, new PrometheusRegistry());
-            Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node, log), "shutdown"));
+            Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node, log, output), "shutdown"));
             try (Worker _ = joined == null ? null : joined.watch(node)) {
                 throw new Failure(node.awaitFailure());
             }
@@ -100,7 +102,7 @@ public final class NodeCommand implements Callable<Integer> {
         SLF4JBridgeHandler.install();
     }
 
-    private static void stop(AutoCloseable node, Logger log) {
+    private static void stop(AutoCloseable node, Logger log, NodeLog output) {
         Thread closing = Thread.ofPlatform().name("closing").daemon().start(() -> {
             // On a busy core it would otherwise stand behind all the work that it is to end.
             Urgency.RELEASE.adopt();
@@ -110,7 +112,7 @@ public final class NodeCommand implements Callable<Integer> {
                 log.warn("The node did not close cleanly", e);
             }
         });
-        try {
+        try (output) {
             log.info(closing.join(SHUTDOWN_PATIENCE) ? "Stopped" : "Stopped without waiting for all work to end");
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();

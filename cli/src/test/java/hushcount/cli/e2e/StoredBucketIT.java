@@ -75,7 +75,6 @@ class StoredBucketIT {
                 assertThat(Eventually.holdsWithin(
                                 Cli.PATIENCE, () -> operator.status().withheld() != null))
                         .isTrue();
-                admin("restore", store.url, "--key", folder().resolve(BACKUP_KEY));
                 admin("abandon-day", "2026-03-06");
                 admin("restore", store.url, "--key", folder().resolve(BACKUP_KEY));
                 assertReads(
