@@ -75,7 +75,11 @@ class StoredBucketIT {
                 assertThat(Eventually.holdsWithin(
                                 Cli.PATIENCE, () -> operator.status().withheld() != null))
                         .isTrue();
-                admin("abandon-day", "2026-03-06");
+                assertThat(Eventually.holdsWithin(
+                                Cli.PATIENCE, () -> Drill.tryToPushClock(operator, LAST_MINUTE.plus(ofMinutes(10)))))
+                        .isTrue();
+                admin("restore", store.url, "--key", folder().resolve(BACKUP_KEY));
+                admin("abandon-day");
                 admin("restore", store.url, "--key", folder().resolve(BACKUP_KEY));
                 assertReads(
                         cluster,

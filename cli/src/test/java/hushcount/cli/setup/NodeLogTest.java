@@ -7,7 +7,7 @@ import ch.qos.logback.classic.LoggerContext;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.classic.util.LogbackMDCAdapter;
 import ch.qos.logback.core.AppenderBase;
-import hushcount.cli.e2e.Cli;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -34,8 +34,8 @@ class NodeLogTest {
         try (NodeLog _ = new NodeLog(logging)) {
             assertThat(CompletableFuture.runAsync(() ->
                             IntStream.range(0, 2 * NodeLog.QUEUED_LINES).forEach(line -> log.warn("line {}", line))))
-                    .succeedsWithin(Cli.PATIENCE);
-            assertThat(firstLine).succeedsWithin(Cli.PATIENCE).isEqualTo("line 0");
+                    .succeedsWithin(Duration.ofMinutes(2));
+            assertThat(firstLine).succeedsWithin(Duration.ofMinutes(2)).isEqualTo("line 0");
         } finally {
             mayWrite.complete(null);
         }
