@@ -115,6 +115,8 @@ class StoredBucketIT {
             assertThat(Eventually.holdsWithin(
                             Cli.PATIENCE,
                             () -> store.names("days/").toString().contains("closed.plan")
+                                    && store.names("").toString().contains(".catalogue")
+                                    && store.names("").toString().contains(".controller")
                                     && LAST_MINUTE.equals(
                                             cluster.api(Role.OPERATOR).status().backedUpMinute())))
                     .isTrue();
