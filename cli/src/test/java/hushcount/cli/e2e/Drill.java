@@ -262,17 +262,15 @@ public final class Drill implements AutoCloseable {
     public void pushClock(Instant time) {
         now = time;
         Api operator = api(Role.OPERATOR);
-        await("the clock", () -> tryToPushClock(operator, time));
-    }
-
-    static boolean tryToPushClock(Api operator, Instant time) {
-        Thread asking = Thread.startVirtualThread(() -> holds(
-                () -> operator.post("/v1/admin/clock", Map.of("now", time)).status() == 200));
-        boolean moved = Eventually.holdsWithin(
-                Duration.ofSeconds(2),
-                () -> holds(() -> time.equals(operator.status().clock())));
-        asking.interrupt();
-        return moved;
+        await("the clock", () -> {
+            Thread asking = Thread.startVirtualThread(() -> holds(
+                    () -> operator.post("/v1/admin/clock", Map.of("now", time)).status() == 200));
+            boolean moved = Eventually.holdsWithin(
+                    Duration.ofSeconds(2),
+                    () -> holds(() -> time.equals(operator.status().clock())));
+            asking.interrupt();
+            return moved;
+        });
     }
 
     /** Moves the clock, and holds the newest release against the acknowledgements. */

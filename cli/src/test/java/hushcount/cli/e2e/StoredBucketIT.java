@@ -15,6 +15,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.cli.api.Api;
 import hushcount.cli.e2e.faults.ObjectStore;
+import hushcount.cli.e2e.faults.TotalLossIT;
 import hushcount.cli.local.LocalCluster;
 import hushcount.cli.local.LocalNode;
 import hushcount.fixtures.Eventually;
@@ -69,14 +70,15 @@ class StoredBucketIT {
             for (Path file : Directories.filesUnder(folder().resolve(OBJECTS))) {
                 store.bucket.put(folder().resolve(OBJECTS).relativize(file).toString(), Files.readAllBytes(file));
             }
+            TotalLossIT.changeGenesis(
+                    folder().resolve("nodes/n1/node.json"),
+                    "testClockMillis",
+                    LAST_MINUTE.plus(ofMinutes(10)).toEpochMilli());
             try (LocalCluster cluster = emptied.start()) {
                 ObjectStore.giveCredentials(cluster.nodes().getFirst());
                 Api operator = cluster.api(Role.OPERATOR);
                 assertThat(Eventually.holdsWithin(
                                 Cli.PATIENCE, () -> operator.status().withheld() != null))
-                        .isTrue();
-                assertThat(Eventually.holdsWithin(
-                                Cli.PATIENCE, () -> Drill.tryToPushClock(operator, LAST_MINUTE.plus(ofMinutes(10)))))
                         .isTrue();
                 admin("restore", store.url, "--key", folder().resolve(BACKUP_KEY));
                 admin("abandon-day");

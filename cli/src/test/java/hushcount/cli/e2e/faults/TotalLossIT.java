@@ -35,7 +35,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Every machine is gone, and the cluster starts again from the folders that {@code init} wrote. */
 @Lengthy
-class TotalLossIT {
+public class TotalLossIT {
     private static final Instant START = Instant.parse("2026-03-05T23:59:00Z");
     private static final Instant RESTART = Instant.parse("2026-03-08T00:05:00Z");
 
@@ -269,7 +269,7 @@ class TotalLossIT {
         Files.deleteIfExists(node.directory().roster());
     }
 
-    static void changeGenesis(Path file, String field, long value) throws IOException {
+    public static void changeGenesis(Path file, String field, long value) throws IOException {
         JsonNode config = Json.MAPPER.readTree(file);
         ((ObjectNode) config.required("genesis")).put(field, value);
         PrivateFiles.writeJson(file, config);
