@@ -70,6 +70,9 @@ class StoredBucketIT {
             for (Path file : Directories.filesUnder(folder().resolve(OBJECTS))) {
                 store.bucket.put(folder().resolve(OBJECTS).relativize(file).toString(), Files.readAllBytes(file));
             }
+            // A new machine has no sign of the lost cluster, and a later clock.
+            Files.delete(folder().resolve("nodes/n1/witness"));
+            Files.delete(folder().resolve("nodes/n1/roster"));
             TotalLossIT.changeGenesis(
                     folder().resolve("nodes/n1/node.json"),
                     "testClockMillis",
