@@ -9,6 +9,7 @@ import hushcount.server.admin.NodeReport.CounterCopy;
 import hushcount.server.admin.NodeReport.LedgerCopy;
 import hushcount.server.admin.NodeReport.Seal;
 import hushcount.server.admin.NodeReport.Seals;
+import hushcount.server.admin.PriceCheck;
 import hushcount.server.admin.Space;
 import hushcount.server.control.link.ControllerLink;
 import hushcount.server.control.link.RosterKeeper;
@@ -95,6 +96,7 @@ final class StandInNode implements AutoCloseable {
                     NodeReport.ControllerCopy.WORKING,
                     List.of(),
                     List.of(),
+                    null,
                     null);
         }
         Topology topology = view.topology();
@@ -120,7 +122,8 @@ final class StandInNode implements AutoCloseable {
                         .filter(shard -> topology.counters().get(shard).heldBy(self))
                         .mapToObj(shard -> counter(view, shard, over))
                         .toList(),
-                null);
+                null,
+                new PriceCheck(PriceCheck.holdersIn(topology), DayRuns.NONE));
     }
 
     private LedgerCopy ledger(LedgerShard shard, int next, int over) {

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param room how much further copies may take. The memory includes what open slots hold, since they give way, and is also all
  *     that they may have. The disk's is negative once its reserve is in use.
  * @param backlogs those of its ledgers and counters that are over their limits, in words for the operator
+ * @param prices null below level 5, and while no day has any
  */
 public record NodeReport(
         String node,
@@ -34,7 +35,8 @@ public record NodeReport(
         ControllerCopy controller,
         List<LedgerCopy> ledgers,
         List<CounterCopy> counters,
-        @Nullable FailedAudit failedAudit) {
+        @Nullable FailedAudit failedAudit,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable PriceCheck prices) {
     /**
      * What the node has to work with, beside its memory.
      *
@@ -167,6 +169,7 @@ public record NodeReport(
                 controller,
                 ledgers,
                 List.of(),
-                failedAudit);
+                failedAudit,
+                prices);
     }
 }

@@ -2,6 +2,7 @@ package hushcount.server.catalogue;
 
 import hushcount.env.Environment;
 import hushcount.privacy.Prices;
+import hushcount.server.admin.PriceCheck;
 import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
 import hushcount.server.store.Directories;
@@ -17,7 +18,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -31,6 +31,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -48,11 +49,6 @@ public final class SharedFiles implements LocalFiles, AutoCloseable {
 
     /** A file outlives its naming by this long, for the readers of an older view and for a change that is under way. */
     private static final Duration GRACE = Duration.ofMinutes(10);
-
-    /** The prices of closed days are checked this often, and so many at a time, so that a new day's files need not wait for them. */
-    private static final Duration BETWEEN_CHECKS_OF_PRICES = Duration.ofHours(6);
-
-    private static final int PRICE_TABLES_PER_STEP = 32;
 
     /** Of one large file. A few copies that end soon become sources themselves, where many at once would all end late. */
     private static final int MOST_BORROWERS = 2;
@@ -94,7 +90,7 @@ public final class SharedFiles implements LocalFiles, AutoCloseable {
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
     private final Map<String, Integer> misses = new HashMap<>();
     private final AtomicLong draftCount = new AtomicLong();
-    private long pricesDoubtedNanos;
+    private final PriceKeeper priceKeeper;
     private volatile List<String> followed = List.of();
 
     public SharedFiles(
@@ -111,7 +107,7 @@ public final class SharedFiles implements LocalFiles, AutoCloseable {
         Directories.create(drafts);
         copier.serve(KIND, this::offer);
         peers.register(PeerMethod.KEEP_SHARED_FILE, this::keep);
-        pricesDoubtedNanos = env.nanoTime();
+        priceKeeper = new PriceKeeper(env, prices);
         worker = new Worker(env, "shared-files", this::followView);
         views.onChange(() -> {
             View view = views.current();
@@ -135,6 +131,10 @@ public final class SharedFiles implements LocalFiles, AutoCloseable {
     @Override
     public Optional<Prices> priceTable(String file) {
         return prices.table(file);
+    }
+
+    public @Nullable PriceCheck priceCheck() {
+        return priceKeeper.result();
     }
 
     /** The listener must not block. */
@@ -237,7 +237,9 @@ public final class SharedFiles implements LocalFiles, AutoCloseable {
         onceNamed.addAll(named);
         List<String> ofClosedDays =
                 view.priceTables().filter(id -> !named.contains(id)).toList();
-        keepPriceTables(view, ofClosedDays);
+        priceKeeper.step(
+                view, ofClosedDays, id -> noteWhether(fetchFromAny(view, id, Need.RELEASES) == Search.HERE, id));
+        ofClosedDays.forEach(this::release);
         Set<String> kept = Stream.concat(named.stream(), ofClosedDays.stream()).collect(Collectors.toSet());
         misses.keySet().retainAll(kept);
         // A controller that was rolled back may have forgotten a file.
@@ -256,22 +258,6 @@ public final class SharedFiles implements LocalFiles, AutoCloseable {
         } else {
             lost.remove(id);
         }
-    }
-
-    /** A closed day cannot be read without its prices. There may be thousands of such files, so they are not mapped. */
-    private void keepPriceTables(View view, List<String> tables) {
-        if (env.nanoTime() - pricesDoubtedNanos > BETWEEN_CHECKS_OF_PRICES.toNanos()) {
-            pricesDoubtedNanos = env.nanoTime();
-            prices.doubtAll();
-        }
-        List<String> doubted = new ArrayList<>(tables);
-        doubted.removeIf(prices::wasSound);
-        // Some that no node can give must not keep the others waiting.
-        Collections.shuffle(doubted, env.random());
-        for (String id : doubted.subList(0, Math.min(doubted.size(), PRICE_TABLES_PER_STEP))) {
-            noteWhether(prices.check(id) || fetchFromAny(view, id, Need.RELEASES) == Search.HERE, id);
-        }
-        tables.forEach(this::release);
     }
 
     private Search fetchFromAny(View view, String id, Need need) {

@@ -225,7 +225,8 @@ public final class Services implements AutoCloseable {
                         controller.ready(), controller.trouble().orElse(null)),
                 ledger.report(),
                 counter.report(),
-                ledger.failedAudit());
+                ledger.failedAudit(),
+                catalogue.files().priceCheck());
     }
 
     /** Spares the groups an election, and this node a wait for a dead peer when it returns. */

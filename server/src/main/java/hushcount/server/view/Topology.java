@@ -3,6 +3,9 @@ package hushcount.server.view;
 import hushcount.server.identity.Token;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Who holds what, and who may ask.
@@ -36,6 +39,15 @@ public record Topology(
 
     public Topology withTokens(List<Token> changed) {
         return new Topology(version + 1, roster, origin, ledgers, counters, changed);
+    }
+
+    /** The nodes that have a copy of anything, or are getting one. */
+    public Set<String> holders() {
+        return Stream.of(
+                        ledgers.stream().map(LedgerShard::placement), counters.stream(), Stream.of(roster.controller()))
+                .flatMap(placements -> placements)
+                .flatMap(placement -> placement.holders().stream())
+                .collect(Collectors.toSet());
     }
 
     /** It may have expired. */

@@ -6,7 +6,10 @@ import static org.assertj.core.api.Assertions.contentOf;
 
 import hushcount.env.Environment;
 import hushcount.fixtures.Eventually;
+import hushcount.formats.Minutes;
 import hushcount.privacy.DayPlan;
+import hushcount.server.admin.DayRuns;
+import hushcount.server.admin.PriceCheck;
 import hushcount.server.catalogue.SharedFiles.Need;
 import hushcount.server.control.PaperCluster;
 import hushcount.server.identity.NodeAddress;
@@ -16,6 +19,7 @@ import hushcount.server.store.DiskGuard;
 import hushcount.server.store.FileCopier;
 import hushcount.server.store.MemoryNetwork;
 import hushcount.server.view.Day;
+import hushcount.server.view.Level;
 import hushcount.server.view.Origin;
 import hushcount.server.view.Placement;
 import hushcount.server.view.Progress;
@@ -183,6 +187,35 @@ class SharedFilesTest extends StagedViews {
         assertThat(taker.content(id)).isEmpty();
     }
 
+    @Test
+    void aClosedDaysPricesAreReadAgainWhenTheHoldersChange() throws IOException {
+        SharedFiles files = start("n1");
+        String table = add(files);
+        Day closed = new PaperCluster(1, 0).yesterdayWithPrices(table);
+        assertThat(checkOf(files, closed, "n1", "n2").lackedDays()).isEqualTo(DayRuns.NONE);
+
+        damage("n1", table);
+        assertThat(checkOf(files, closed, "n1").lackedDays()).isEqualTo(DayRuns.of(List.of(closed.number())));
+
+        add(start("n2"));
+        Eventually.await("it is copied", () -> files.priceCheck().lackedDays().equals(DayRuns.NONE));
+    }
+
+    private PriceCheck checkOf(SharedFiles files, Day closed, String... holders) {
+        Topology topology = topologyOn(List.of(holders));
+        int minute = Minutes.firstOf(closed.number() + 1);
+        show(new View(
+                topology.version(),
+                topology,
+                new Schedule(topology.version(), 0, 0, List.of(closed)),
+                new Progress(null, minute + 1, minute, 1, 0)));
+        Eventually.await(
+                "the check",
+                () -> files.priceCheck() != null
+                        && files.priceCheck().holders().equals(PriceCheck.holdersIn(topology)));
+        return files.priceCheck();
+    }
+
     private SharedFiles start(String node) throws IOException {
         Peers peers = network.join(node);
         FileCopier copier = new FileCopier(Environment.SYSTEM, peers);
@@ -207,16 +240,20 @@ class SharedFilesTest extends StagedViews {
     }
 
     private void name(String id, Day... days) {
-        long version = nextVersion();
+        Topology topology = topologyOn(List.of("n1"));
+        show(new View(
+                topology.version(),
+                topology,
+                new Schedule(topology.version(), 0, 0, List.of(days)).with(new StoredCatalogue(id, Instant.EPOCH)),
+                new Progress(null, 1, 0, 1, 0)));
+    }
+
+    private Topology topologyOn(List<String> holders) {
         List<NodeAddress> nodes = NODES.stream()
                 .map(node -> new NodeAddress(node, node, 7700, ""))
                 .toList();
-        Roster roster = new Roster(1, nodes, Placement.on(List.of("n1")));
-        show(new View(
-                version,
-                new Topology(version, roster, new Origin(0, 0, List.of()), List.of(), List.of(), List.of()),
-                new Schedule(version, 0, 0, List.of(days)).with(new StoredCatalogue(id, Instant.EPOCH)),
-                new Progress(null, 1, 0, 1, 0)));
+        Roster roster = new Roster(1, nodes, Placement.on(holders)).with(Level.at(5));
+        return new Topology(nextVersion(), roster, new Origin(0, 0, List.of()), List.of(), List.of(), List.of());
     }
 
     private static void assertHolds(SharedFiles files, String id) {

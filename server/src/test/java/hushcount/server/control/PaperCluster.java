@@ -16,6 +16,7 @@ import hushcount.server.admin.NodeReport.CounterCopy;
 import hushcount.server.admin.NodeReport.LedgerCopy;
 import hushcount.server.admin.NodeReport.Seal;
 import hushcount.server.admin.NodeReport.Seals;
+import hushcount.server.admin.PriceCheck;
 import hushcount.server.admin.Space;
 import hushcount.server.control.orders.Administration;
 import hushcount.server.control.placement.Planner;
@@ -32,9 +33,11 @@ import hushcount.server.identity.Role;
 import hushcount.server.identity.Token;
 import hushcount.server.settings.Settings;
 import hushcount.server.view.ClockOffset;
+import hushcount.server.view.Day;
 import hushcount.server.view.LedgerShard;
 import hushcount.server.view.NodeMemory;
 import hushcount.server.view.Placement;
+import hushcount.server.view.Publication;
 import hushcount.server.view.Topology;
 import java.time.Instant;
 import java.util.Collections;
@@ -104,6 +107,8 @@ public final class PaperCluster {
 
     /** The memory that a ledger's leader needs. Every copy takes {@link #SHARD_BYTES} of disk. */
     public ToLongFunction<LedgerShard> leadBytes = _ -> SHARD_BYTES;
+
+    public Function<String, PriceCheck> priceChecks = _ -> null;
 
     public ControllerState state;
     /** The counter shards whose copies lack a closed day. */
@@ -242,7 +247,8 @@ public final class PaperCluster {
                                                 topology.counters().get(shard).heldBy(node))
                                         .mapToObj(shard -> counter(node, shard, claims.apply(node, shard)))
                                         .toList(),
-                                null),
+                                null,
+                                priceChecks.apply(node)),
                         state.version());
             }
         }
@@ -272,6 +278,18 @@ public final class PaperCluster {
         for (long waited = 0; waited <= Silence.GONE_AFTER.toMillis(); waited += 1000) {
             report((_, _) -> List.of());
         }
+    }
+
+    /** A closed day before the first, which is not in the schedule. */
+    public Day yesterdayWithPrices(String table) {
+        Day first = state.schedule().days().getFirst();
+        DayPlan plan = new DayPlan(
+                first.number() - 1,
+                first.plan().calibration().withPrices(table),
+                first.plan().secret());
+        Publication closing =
+                new Publication(Minutes.lastOf(plan.day()), Collections.nCopies(first.counterShards(), 0L));
+        return new Day(plan, first.lateness(), first.earliness(), true, closing);
     }
 
     public void placeFirstCounter(Placement placement) {

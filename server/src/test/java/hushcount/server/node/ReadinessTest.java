@@ -126,6 +126,7 @@ class ReadinessTest extends StagedViews implements Clock {
                 NodeReport.ControllerCopy.WORKING,
                 List.of(),
                 List.of(copy),
+                null,
                 null);
     }
 

@@ -223,8 +223,7 @@ public record Administration(
         if (old.draining().contains(node)) {
             return unchanged(Map.of("draining", node));
         }
-        Set<String> holders =
-                Placements.holders(state.topology().ledgers(), state.topology().counters(), roster.controller());
+        Set<String> holders = state.topology().holders();
         // A cluster of one or two must be able to take back a node that was added by mistake and never ran.
         int needed = holders.contains(node) ? Placements.COPIES : Math.min(Placements.COPIES, holders.size());
         if (roster.nodes().size() - old.draining().size() <= needed) {

@@ -2,6 +2,7 @@ package hushcount.server.control.orders;
 
 import hushcount.server.admin.Trouble;
 import hushcount.server.admin.Trouble.Kind;
+import hushcount.server.control.placement.PriceCopies;
 import hushcount.server.control.reports.NodeReports;
 import hushcount.server.control.state.ControllerCopies;
 import hushcount.server.control.state.ControllerState;
@@ -80,7 +81,8 @@ record Triage(ControllerState state, NodeReports nodeReports, boolean overdue) {
                 .filter(shard -> nodeReports.lacksDaysEverywhere(topology, shard))
                 .mapToObj(topology.counters()::get)
                 .toList();
-        boolean mayBeAnywhere = ControllerCopies.rollbackTookWholeDays(state.view());
+        boolean mayBeAnywhere = ControllerCopies.rollbackTookWholeDays(state.view())
+                || !new PriceCopies(state, nodeReports).unreadableDays().isEmpty();
         List<String> awaited = state.policy().draining().stream()
                 .filter(node -> nodeReports.isSilent(node) && !state.isGivenUp(node))
                 .filter(node -> mayBeAnywhere || lacking.stream().anyMatch(shard -> shard.heldBy(node)))

@@ -12,10 +12,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** Where shards go at first: evenly, and with each shard's copies in one cell and in different zones. */
 public final class Placements {
@@ -80,13 +77,5 @@ public final class Placements {
             cellLoads.add(placements.getLast(), 1);
         }
         return placements;
-    }
-
-    /** The nodes that have a copy of anything, or are getting one. */
-    public static Set<String> holders(List<LedgerShard> ledgers, List<Placement> counters, Placement controller) {
-        return Stream.of(ledgers.stream().map(LedgerShard::placement), counters.stream(), Stream.of(controller))
-                .flatMap(placements -> placements)
-                .flatMap(placement -> placement.holders().stream())
-                .collect(Collectors.toSet());
     }
 }

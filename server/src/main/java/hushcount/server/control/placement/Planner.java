@@ -124,9 +124,13 @@ public final class Planner {
         List<Placement> counters = new CounterPlanner(state, nodeReports, pool).next();
         Placement controller = controller(controllerMembers);
         Policy policy = state.policy();
-        Set<String> holders = new HashSet<>(Placements.holders(ledgers, counters, controller));
+        Set<String> holders = new HashSet<>(old.withLedgers(ledgers)
+                .withCounters(counters)
+                .with(old.roster().withNodes(old.roster().nodes(), controller))
+                .holders());
         policy.draining().stream()
-                .filter(new SharedFileCopies(state, nodeReports)::isStillNeeded)
+                .filter(node -> new SharedFileCopies(state, nodeReports).isStillNeeded(node)
+                        || new PriceCopies(state, nodeReports).isStillNeeded(node))
                 .forEach(holders::add);
         List<NodeAddress> nodes = old.roster().nodes().stream()
                 .filter(node ->

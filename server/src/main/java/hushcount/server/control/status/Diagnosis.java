@@ -10,6 +10,7 @@ import hushcount.server.admin.Status.NodeStatus;
 import hushcount.server.admin.Status.Withheld;
 import hushcount.server.control.placement.LeadMemory;
 import hushcount.server.control.placement.Planner;
+import hushcount.server.control.placement.PriceCopies;
 import hushcount.server.control.placement.SharedFileCopies;
 import hushcount.server.control.release.Agreement;
 import hushcount.server.control.release.Calendar;
@@ -276,6 +277,7 @@ public record Diagnosis(ControllerState state, NodeReports nodeReports) {
                         outage(),
                         unfinishedUpgrade(),
                         lostDays(),
+                        lostPrices(),
                         daysInDoubt(),
                         unknownDays(),
                         new SharedFileCopies(state, nodeReports).warning().stream(),
@@ -361,6 +363,15 @@ public record Diagnosis(ControllerState state, NodeReports nodeReports) {
                 .limit(1)
                 .map(first -> first + andMore(shards.size())
                         + ": no node that is up holds every closed day, so some cannot be read; " + remedy);
+    }
+
+    private Stream<String> lostPrices() {
+        List<Integer> days = new PriceCopies(state, nodeReports).unreadableDays();
+        return days.stream()
+                .limit(1)
+                .map(
+                        first -> Minutes.formatDay(first) + andMore(days.size())
+                                + ": no node that is up has the day's prices, so it cannot be read; bring the others back, or run `hushcount admin restore`; failing both, a dead node's drain ends only with `hushcount admin give-up`");
     }
 
     private Stream<String> unknownDays() {
