@@ -9,14 +9,17 @@ import java.io.Closeable;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.lang.foreign.Arena;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
 
 /** Writes the file of a {@link Catalogue}. Rows stream to the disk, and only {@link #finish} takes heap. */
 public final class CatalogueWriter implements Closeable {
@@ -48,7 +51,7 @@ public final class CatalogueWriter implements Closeable {
 
     /** Takes the item, and then each of {@link Catalogue#DETAILS} or empty text. The last ones may be left out. */
     public void add(List<String> cells) throws IOException {
-        int mebibytesBefore = out.size() >> 20;
+        int bytesBefore = out.size();
         for (int cell = 0; cell < CELLS; cell++) {
             byte[] text = cell < cells.size() ? cells.get(cell).getBytes(UTF_8) : new byte[0];
             out.writeChar(text.length);
@@ -56,9 +59,7 @@ public final class CatalogueWriter implements Closeable {
             filled.set(cell, filled.get(cell) || text.length > 0);
         }
         rows++;
-        if (out.size() >> 20 > mebibytesBefore) {
-            roomCheck.accept(out.size());
-        }
+        checkRoomSince(bytesBefore);
         if (out.size() + (long) rows * filled.cardinality() * Long.BYTES > (long) MOST_MEBIBYTES << 20) {
             throw new Refusal(413, "A catalogue takes at most 2,000 MiB: its text, and about 60 bytes a row.");
         }
@@ -70,9 +71,7 @@ public final class CatalogueWriter implements Closeable {
 
     /** What {@link #finish} takes: an index or, for a history, two of them and the editions of every row. */
     public long heapBytesToFinish(Catalogue replaced) {
-        return replaced.rows() == 0
-                ? (long) Long.BYTES * rows
-                : (2L * Long.BYTES + Character.BYTES) * rows + 2L * Long.BYTES * replaced.places();
+        return replaced.rows() == 0 ? (long) Long.BYTES * rows : heapBytesWithHistory(rows, replaced);
     }
 
     public List<String> columns() {
@@ -92,17 +91,67 @@ public final class CatalogueWriter implements Closeable {
      * too, since the next day's plan may be frozen with it before this one is stored.
      */
     public void finish(Catalogue replaced, Set<String> neededEditions) throws IOException {
+        Set<String> kept = new HashSet<>();
+        if (!neededEditions.isEmpty() && replaced.field().equals(field)) {
+            kept.addAll(neededEditions);
+            kept.add(replaced.id());
+        }
+        finish(replaced, kept, columns(), HistoryWriter.Past.NONE);
+    }
+
+    /** Writes a file that reads as {@code base} does, in all its editions, and also has these of another catalogue of that field. */
+    public static void merge(Path path, Catalogue base, Catalogue other, Set<String> editions, LongConsumer roomCheck)
+            throws IOException {
+        try (var writer = new CatalogueWriter(path, base.field(), roomCheck)) {
+            writer.copyRowsOf(base);
+            writer.finish(other, editions, base.columns(), HistoryWriter.Past.of(base));
+        }
+    }
+
+    public static long heapBytesToMerge(Catalogue base, Catalogue other) {
+        return heapBytesWithHistory(base.places(), other);
+    }
+
+    private static long heapBytesWithHistory(int newRows, Catalogue replaced) {
+        return (2L * Long.BYTES + Character.BYTES) * newRows + 2L * Long.BYTES * replaced.places();
+    }
+
+    /** In their order, so that each keeps its place in the index of items. */
+    private void copyRowsOf(Catalogue base) throws IOException {
+        int[] offsets = IntStream.range(0, base.places())
+                .map(place -> (int) base.entry(0, place))
+                .sorted()
+                .toArray();
+        for (int offset : offsets) {
+            ByteBuffer stored = base.bytesOfRow(offset);
+            byte[] row = new byte[stored.remaining()];
+            stored.get(row);
+            out.write(row);
+            checkRoomSince(out.size() - row.length);
+        }
+        rows = base.rows();
+    }
+
+    private void checkRoomSince(int bytesBefore) {
+        if (out.size() >> 20 > bytesBefore >> 20) {
+            roomCheck.accept(out.size());
+        }
+    }
+
+    private void finish(Catalogue replaced, Set<String> kept, List<String> columns, HistoryWriter.Past past)
+            throws IOException {
         try (Arena arena = Arena.ofConfined()) {
             int firstFormerOffset = out.size();
             Catalogue.Bytes written = map(arena);
-            long[] index = sortedBy(0, written, new long[rows]);
-            requireFewRowsOfEachItem(index, written);
-            HistoryWriter history =
-                    neededEditions.isEmpty() || !replaced.field().equals(field)
-                            ? null
-                            : new HistoryWriter(replaced, neededEditions, written, index);
-            var summary = new Catalogue.Summary(
-                    field, columns(), rows, history == null ? null : history.sizeBeside(columns()));
+            long[] index = sortedBy(0, written, new long[rows + past.formerRows()]);
+            if (past.editions().isEmpty()) {
+                requireFewRowsOfEachItem(index, written);
+            }
+            HistoryWriter history = kept.isEmpty() && past.editions().isEmpty()
+                    ? null
+                    : new HistoryWriter(replaced, kept, written, index, past);
+            var summary =
+                    new Catalogue.Summary(field, columns, rows, history == null ? null : history.sizeBeside(columns));
             if (history != null) {
                 requireRoomFor(history, summary);
                 history.writeFormerRows(out);

@@ -7,11 +7,32 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** Compares a new catalogue's rows with the catalogue that it replaces, and writes its {@link History}. */
 final class HistoryWriter {
+    /**
+     * The history that the new rows bring along. Its editions come after the replaced catalogue's.
+     *
+     * @param rangeAt by a place in their index of items; the new edition is numbered after these
+     */
+    record Past(List<History.Edition> editions, int formerRows, IntFunction<History.Range> rangeAt) {
+        static final Past NONE = new Past(List.of(), 0, _ -> new History.Range(0, 0));
+
+        /** For a copy of all of a file's rows, in which the new edition repeats the last. */
+        static Past of(Catalogue copied) {
+            List<History.Edition> editions = copied.editions();
+            return new Past(editions, copied.places() - copied.rows(), place -> {
+                History.Range range = copied.rangeAt(place);
+                return range.contains(editions.size() - 1) ? new History.Range(range.first(), editions.size()) : range;
+            });
+        }
+    }
+
     private final Catalogue replaced;
+    private final Past past;
     private final List<History.Edition> kept = new ArrayList<>();
 
     /** By the number of one of the replaced file's editions, how many before it are kept. */
@@ -24,22 +45,25 @@ final class HistoryWriter {
     private final long[] formerRows;
 
     /**
-     * @param needed the ids of the editions to keep, beside the replaced one
+     * @param needed the ids of the replaced catalogue's editions to keep
      * @param itemIndex of the new rows
      */
-    HistoryWriter(Catalogue replaced, Set<String> needed, Catalogue.Bytes newRows, long[] itemIndex) {
+    HistoryWriter(Catalogue replaced, Set<String> needed, Catalogue.Bytes newRows, long[] itemIndex, Past past) {
         this.replaced = replaced;
+        this.past = past;
         List<History.Edition> editions = replaced.editions();
         keptBefore = new int[editions.size() + 1];
         for (int number = 0; number < editions.size(); number++) {
-            if (number == editions.size() - 1
-                    || needed.contains(editions.get(number).id())) {
+            if (needed.contains(editions.get(number).id())) {
                 kept.add(editions.get(number));
             }
             keptBefore[number + 1] = kept.size();
         }
         firstEditions = new char[itemIndex.length];
-        Arrays.fill(firstEditions, (char) kept.size());
+        for (int place = 0; place < itemIndex.length; place++) {
+            firstEditions[place] =
+                    (char) (kept.size() + past.rangeAt.apply(place).first());
+        }
         formerRows = compare(newRows, itemIndex);
     }
 
@@ -84,9 +108,14 @@ final class HistoryWriter {
     History.Size sizeBeside(List<String> newColumns) {
         List<String> indexed = Catalogue.DETAILS.stream()
                 .filter(column -> newColumns.contains(column)
-                        || kept.stream().anyMatch(edition -> edition.columns().contains(column)))
+                        || earlierEditions().stream()
+                                .anyMatch(edition -> edition.columns().contains(column)))
                 .toList();
-        return new History.Size(kept.size(), formerRows.length, indexed);
+        return new History.Size(earlierEditions().size(), past.formerRows + formerRows.length, indexed);
+    }
+
+    private List<History.Edition> earlierEditions() {
+        return Stream.concat(kept.stream(), past.editions.stream()).toList();
     }
 
     long bytesOfFormerRows() {
@@ -112,12 +141,15 @@ final class HistoryWriter {
         int formerRow = 0;
         for (long entry : itemIndex) {
             out.writeInt(
-                    (int) entry < firstFormerOffset
-                            ? new History.Range(firstEditions[newRow++], kept.size()).packed()
-                            : (int) formerRows[formerRow++]);
+                    (int) entry < firstFormerOffset ? rangeOfNew(newRow++).packed() : (int) formerRows[formerRow++]);
         }
-        for (History.Edition edition : kept) {
+        for (History.Edition edition : earlierEditions()) {
             edition.writeTo(out);
         }
+    }
+
+    private History.Range rangeOfNew(int place) {
+        return new History.Range(
+                firstEditions[place], kept.size() + past.rangeAt.apply(place).last());
     }
 }

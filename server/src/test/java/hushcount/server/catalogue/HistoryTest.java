@@ -14,6 +14,8 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HistoryTest {
     private static final int TRACKS = 30;
@@ -32,14 +34,52 @@ class HistoryTest {
             }
             writer.finish(replaced, needed);
         }
+        return open(file);
+    }
+
+    private static Catalogue open(Path file) throws IOException {
         CheckedFile content = CheckedFile.open(file, () -> {});
         return Catalogue.read(content.id(), content);
     }
 
     @Test
     void everyNeededEditionReadsAsItWasStored() throws IOException {
-        Random random = new Random(1);
-        Map<String, List<List<String>>> needed = new LinkedHashMap<>();
+        storeAndCheckEditions(new Random(1), new LinkedHashMap<>());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4})
+    void aMergedFileReadsAsItsBaseAndHasTheEditionsOfBoth(int seed) throws IOException {
+        Random random = new Random(seed);
+        Map<String, List<List<String>>> all = new LinkedHashMap<>();
+        Map<String, List<List<String>>> taken = new LinkedHashMap<>();
+        Catalogue base = storeAndCheckEditions(random, all);
+        Catalogue other = storeAndCheckEditions(random, taken);
+        all.putAll(taken);
+
+        Catalogue merged = merge(base, other, taken.keySet());
+
+        assertThat(merged.items().map(merged::rowsOf))
+                .containsExactlyElementsOf(base.items().map(base::rowsOf).toList());
+        for (Catalogue file : List.of(merged, store(List.of(List.of("t0")), merged, all.keySet()))) {
+            all.forEach((id, rows) -> assertHolds(file.edition(id).orElseThrow(), rows));
+        }
+    }
+
+    @Test
+    void aRowOfBothMergedFilesTakesRoomOnce() throws IOException {
+        Catalogue base = store(List.of(List.of("both"), List.of("new")), Catalogue.EMPTY, Set.of());
+        Catalogue other = store(List.of(List.of("old"), List.of("both")), Catalogue.EMPTY, Set.of());
+        assertThat(merge(base, other, Set.of(other.id())).places()).isEqualTo(3);
+    }
+
+    private Catalogue merge(Catalogue base, Catalogue other, Set<String> editions) throws IOException {
+        Path file = folder.resolve("merged");
+        CatalogueWriter.merge(file, base, other, editions, _ -> {});
+        return open(file);
+    }
+
+    private Catalogue storeAndCheckEditions(Random random, Map<String, List<List<String>>> needed) throws IOException {
         List<List<String>> rows = new ArrayList<>();
         Catalogue present = Catalogue.EMPTY;
         for (int edition = 0; edition < 40; edition++) {
@@ -55,6 +95,7 @@ class HistoryTest {
             }
             needed.keySet().removeIf(_ -> random.nextInt(8) == 0);
         }
+        return present;
     }
 
     private static void assertHolds(Catalogue edition, List<List<String>> rows) {
