@@ -69,6 +69,11 @@ class Retries(unittest.TestCase):
             [("duplicate", True, False), ("capped", False, False), ("late", False, True)],
         )
 
+    def test_a_late_event_of_an_erased_day_may_have_counted(self) -> None:
+        client = self.client((207, {"results": [{"status": "late", "may_have_counted": True}, {"status": "late"}]}))
+
+        self.assertEqual([verdict.may_have_counted for verdict in client.send(EVENTS[:2])], [True, False])
+
     def test_giving_up_keeps_the_verdicts_so_far(self) -> None:
         partly = (503, results("counted", "retry", "retry"))
         for client in (self.client(partly, patience=0), self.client(partly, (401, {"detail": "revoked"}))):

@@ -109,6 +109,7 @@ class _Sending:
             status = result["status"]
             if status != "retry":
                 doubtful = index in self.in_doubt and not Verdict(status).acknowledged
+                doubtful |= result.get("may_have_counted", False)
                 self.verdicts[index] = Verdict(status, result.get("minute"), result.get("reason"), doubtful)
                 self.in_doubt.discard(index)
         return [index for index in batch if self.verdicts[index] is None]

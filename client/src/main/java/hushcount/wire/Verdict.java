@@ -10,13 +10,14 @@ public enum Verdict {
     COUNTED(1, "counted", null),
     /** This user's event id was counted before. */
     DUPLICATE(2, "duplicate", null),
-    /** This send did not count. Nor did an earlier one, unless the ids of the event's day have been erased. */
+    /** This send did not count. Nor did an earlier one, unless {@link Verdicts#mayHaveCounted} says so. */
     LATE(
             3,
             "late",
             "its time is more than time.lateness behind the cluster's clock. If its day also ended that long ago,"
                     + " an earlier send may have counted"),
     EARLY(4, "early", "its time is more than time.earliness ahead of the cluster's clock"),
+    /** This and the next two are about the main key. Hourly and daily rollups and the watch list have caps of their own. */
     CAPPED_POINTS(5, "capped", "the user has too few of the day's points left (caps.points)"),
     CAPPED_PER_KEY(6, "capped", "the user has reached the day's limit for this key (caps.per_key)"),
     CAPPED_PER_HOUR(7, "capped", "the user has reached this hour's limit (caps.per_hour)"),

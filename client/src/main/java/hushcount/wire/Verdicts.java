@@ -2,13 +2,15 @@ package hushcount.wire;
 
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A verdict for each of some events, in their order, with no object per event. All start as {@link Verdict#RETRY}.
  *
  * <p>On the wire: the count, then a byte for each event, its verdict's code. If its top bit is set, a signed varint
- * follows that moves the current minute, which starts at 0. Acknowledged events have the current minute.
+ * follows that moves the current minute, which starts at 0. Acknowledged events have the current minute. On {@code late},
+ * the bit also says that the event {@linkplain #mayHaveCounted may have counted}, which a reader of 4.0.0 passes over.
  */
 public final class Verdicts {
     private static final int MINUTE_MOVES = 0x80;
@@ -17,12 +19,16 @@ public final class Verdicts {
     private static final int ACKNOWLEDGING_CODES = 1 << Verdict.COUNTED.code() | 1 << Verdict.DUPLICATE.code();
     private static final int LAST_CODE = Verdict.values().length - 1;
 
+    private static final String FORGOTTEN_REASON =
+            "its day ended more than time.lateness ago. That day's ids are erased, so an earlier send may have counted";
+
     private final byte[] codes;
     /** The minute of every acknowledged event, for as long as they all have the same one, as they mostly do. */
     private int commonMinute = NO_MINUTE;
 
     private int @Nullable [] minutes;
     private String @Nullable [] invalidReasons;
+    private @Nullable BitSet forgotten;
 
     public Verdicts(int size) {
         codes = new byte[size];
@@ -49,7 +55,25 @@ public final class Verdicts {
     /** Why an event was refused; null if it was not. */
     public @Nullable String reason(int index) {
         String particular = invalidReasons == null ? null : invalidReasons[index];
-        return particular != null ? particular : verdict(index).reason();
+        if (particular != null) {
+            return particular;
+        }
+        return mayHaveCounted(index) ? FORGOTTEN_REASON : verdict(index).reason();
+    }
+
+    /**
+     * Whether an event is late, and of a day whose ids are erased. No ledger can then tell whether it counted before, be that in an
+     * earlier send or in a try whose answer was lost.
+     */
+    public boolean mayHaveCounted(int index) {
+        return forgotten != null && forgotten.get(index) && verdict(index) == Verdict.LATE;
+    }
+
+    public void markMayHaveCounted(int index) {
+        if (forgotten == null) {
+            forgotten = new BitSet(codes.length);
+        }
+        forgotten.set(index);
     }
 
     /** How many events have this verdict. */
@@ -99,11 +123,17 @@ public final class Verdicts {
 
     public void copy(int index, Verdicts source, int sourceIndex) {
         set(index, source.codes[sourceIndex], source.minute(sourceIndex));
+        if (source.mayHaveCounted(sourceIndex)) {
+            markMayHaveCounted(index);
+        }
     }
 
     /** Copies a stretch of another's verdicts to the given places, and returns how many are {@link Verdict#RETRY}. */
     public int scatter(int[] indexes, Verdicts source, int from) {
-        boolean codesSuffice = minutes == null && source.minutes == null && commonMinute == source.commonMinute;
+        boolean codesSuffice = minutes == null
+                && source.minutes == null
+                && commonMinute == source.commonMinute
+                && source.forgotten == null;
         int retries = 0;
         for (int i = 0; i < indexes.length; i++) {
             if (codesSuffice) {
@@ -128,8 +158,9 @@ public final class Verdicts {
     public void writeTo(ByteWriter out) {
         out.writeVarint(codes.length);
         int written = 0;
-        for (int i = 0, minute = 0; i < codes.length && (minutes != null || written == 0); i++) {
-            if (((minute(i) ^ minute) & minuteMask(codes[i])) != 0) {
+        boolean movesOnce = minutes == null && forgotten == null;
+        for (int i = 0, minute = 0; i < codes.length && (!movesOnce || written == 0); i++) {
+            if (((minute(i) ^ minute) & minuteMask(codes[i])) != 0 || mayHaveCounted(i)) {
                 out.writeRaw(codes, written, i - written);
                 out.writeByte(codes[i] | MINUTE_MOVES).writeSignedVarint((long) minute(i) - minute);
                 minute = minute(i);
@@ -148,6 +179,9 @@ public final class Verdicts {
                 minute += (int) in.readSignedVarint();
             }
             verdicts.set(i, Verdict.of(code & ~MINUTE_MOVES), minute);
+            if (code == (Verdict.LATE.code() | MINUTE_MOVES)) {
+                verdicts.markMayHaveCounted(i);
+            }
             int end = verdicts.readPlainCodes(i + 1, in);
             if (verdicts.minutes != null || minute != verdicts.commonMinute) {
                 verdicts.setMinutes(i + 1, end, minute);

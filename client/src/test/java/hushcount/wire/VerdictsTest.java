@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 
 /** Verdicts keep one minute for all until a second one comes, which must never show. */
 class VerdictsTest {
-    private record Given(Verdict verdict, int minute) {}
+    private record Given(Verdict verdict, int minute, boolean mayHaveCounted) {}
 
     @Test
     void verdictsOfSeveralShardsSurviveTheWireAndScattering() {
@@ -32,7 +32,8 @@ class VerdictsTest {
                                 .filter(one -> one.verdict == Verdict.RETRY)
                                 .count());
             }
-            assertThat(IntStream.range(0, whole.size()).mapToObj(i -> new Given(whole.verdict(i), whole.minute(i))))
+            assertThat(IntStream.range(0, whole.size())
+                            .mapToObj(i -> new Given(whole.verdict(i), whole.minute(i), whole.mayHaveCounted(i))))
                     .containsExactly(expected);
         }
     }
@@ -43,7 +44,8 @@ class VerdictsTest {
         while (drawn.size() < count) {
             Verdict verdict = Verdict.of(random.nextInt(6));
             int minute = usualMinute - (random.nextInt(20) == 0 ? 5 : 0);
-            drawn.add(new Given(verdict, verdict.acknowledged() ? minute : 0));
+            drawn.add(new Given(
+                    verdict, verdict.acknowledged() ? minute : 0, verdict == Verdict.LATE && random.nextInt(8) == 0));
         }
         return drawn;
     }
@@ -52,6 +54,9 @@ class VerdictsTest {
         Verdicts verdicts = new Verdicts(given.size());
         for (int i = 0; i < given.size(); i++) {
             verdicts.set(i, given.get(i).verdict, given.get(i).minute);
+            if (given.get(i).mayHaveCounted) {
+                verdicts.markMayHaveCounted(i);
+            }
         }
         ByteWriter out = new ByteWriter();
         verdicts.writeTo(out);

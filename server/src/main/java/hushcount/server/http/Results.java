@@ -1,6 +1,7 @@
 package hushcount.server.http;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import hushcount.formats.Json;
 import hushcount.formats.Minutes;
 import hushcount.wire.ByteWriter;
@@ -22,7 +23,10 @@ final class Results {
     private record Result(
             String status,
             @Nullable String minute,
-            @Nullable String reason) {}
+            @Nullable String reason,
+
+            @JsonProperty("may_have_counted") @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+            boolean mayHaveCounted) {}
 
     private Results() {}
 
@@ -38,8 +42,9 @@ final class Results {
         byte[] text = {};
         for (int i = 0; i < verdicts.size(); i++) {
             int index = i;
-            long kind =
-                    (long) verdicts.minute(i) << Byte.SIZE | verdicts.verdict(i).code();
+            long kind = (long) verdicts.minute(i) << Byte.SIZE
+                    | verdicts.verdict(i).code() << 1
+                    | (verdicts.mayHaveCounted(i) ? 1 : 0);
             if (verdicts.verdict(i) == Verdict.INVALID) {
                 text = spell(verdicts, i);
             } else if (kind != lastKind) {
@@ -58,7 +63,8 @@ final class Results {
         String minute = verdict.acknowledged() ? Minutes.format(verdicts.minute(index)) : null;
         return new ByteWriter()
                 .writeByte(',')
-                .writeRaw(Json.write(new Result(verdict.status(), minute, verdicts.reason(index))))
+                .writeRaw(Json.write(
+                        new Result(verdict.status(), minute, verdicts.reason(index), verdicts.mayHaveCounted(index))))
                 .toByteArray();
     }
 }

@@ -116,9 +116,21 @@ final class Copy implements FeedServer.Source {
                 || batch.stamp().producer() == Fence.EVERY_PRODUCER) {
             atOnce = new Ingest.Fenced(floor);
         } else {
-            return proposer.submit(batch);
+            return proposer.submit(batch).thenApply(outcome -> withForgottenMarked(batch, outcome));
         }
         return CompletableFuture.completedFuture(atOnce);
+    }
+
+    /** Verdicts come after their entry is applied, so the standing has forgotten all that the judge had. */
+    private Ingest.Outcome withForgottenMarked(EventBatch batch, Ingest.Outcome outcome) {
+        if (outcome instanceof Ingest.Judged(Verdicts verdicts)) {
+            Standing standing = machine.standing();
+            if (standing == null) {
+                return proposer.notLeader();
+            }
+            standing.markForgotten(batch, verdicts);
+        }
+        return outcome;
     }
 
     /** Caps that were charged under one plan say nothing about the noise of another, so such a shard must stop. */

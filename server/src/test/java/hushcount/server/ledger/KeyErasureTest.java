@@ -106,6 +106,19 @@ class KeyErasureTest {
         assertGoesOnWithTheOpenDayAlone();
     }
 
+    @Test
+    void lateSaysWhetherTheEventMayHaveCountedOnAnErasedDay() {
+        ledgers.setClock(MIDNIGHT + 90);
+        ledgers.on("a").awaitTime(Minutes.startMillis(MIDNIGHT + 90)).join();
+
+        Verdicts verdicts = ledgers.send(1, OLD, new Event(3, 1, Minutes.startMillis(MIDNIGHT), "x"));
+
+        assertThat(verdicts.count(Verdict.LATE)).isEqualTo(2);
+        assertThat(verdicts.mayHaveCounted(0)).isTrue();
+        assertThat(verdicts.reason(0)).contains("ids are erased");
+        assertThat(verdicts.mayHaveCounted(1)).isFalse();
+    }
+
     /** Destroying a key erases nothing that was written beside it in plain. */
     @Test
     void noListenerIsInPlainEvenBeforeItsDayIsErased() throws IOException {

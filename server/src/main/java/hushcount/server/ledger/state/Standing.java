@@ -6,6 +6,8 @@ import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
 import hushcount.wire.EventBatch;
 import hushcount.wire.HashRange;
+import hushcount.wire.Verdict;
+import hushcount.wire.Verdicts;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -77,6 +79,19 @@ public record Standing(
 
     public int firstKeptDay() {
         return Minutes.day(Minutes.of(horizonMillis));
+    }
+
+    /** Marks the late events whose days are forgotten by now. */
+    public void markForgotten(EventBatch batch, Verdicts verdicts) {
+        if (verdicts.count(Verdict.LATE) == 0) {
+            return;
+        }
+        long firstKeptMillis = Minutes.startMillis(Minutes.firstOf(firstKeptDay()));
+        for (EventBatch.Cursor event = batch.cursor(); event.next(); ) {
+            if (event.timeMillis() < firstKeptMillis) {
+                verdicts.markMayHaveCounted(event.index());
+            }
+        }
     }
 
     /** A shard that was made ahead of its first minute judges nothing until the clock gets there. */
