@@ -24,9 +24,12 @@ import java.util.concurrent.ConcurrentHashMap;
  */
 final class AuditRounds {
     /** The interval grows with the day's size, so that rounds read no more than this a minute until it reaches its limit. */
-    private static final long BYTES_A_MINUTE = 256 << 10;
+    private static final long BYTES_A_MINUTE = 4 << 20;
 
     private static final int LONGEST_INTERVAL_MINUTES = 360;
+
+    /** Once a day's erasure is due, it waits for this many slots at most, which take a second or two. */
+    static final int MOST_OVERDUE_SLOTS = 16;
 
     private static final class Day {
         /** By slot, as the last round found them. A slot that has had a checkpoint since can wait for the next round. */
@@ -35,7 +38,8 @@ final class AuditRounds {
         int lastRoundMinute;
         boolean isInRound;
         long nextHash;
-        /** Its files could not be opened when their erasure was due, which is a promise too. The other copies audit it. */
+        int overdueSlots;
+        /** Its audit failed, or was far from done, when its erasure was due, which is a promise too. The other copies audit it. */
         boolean isGivenUp;
     }
 
@@ -76,6 +80,7 @@ final class AuditRounds {
                 if (day.isInRound) {
                     try {
                         auditNextSlot(reading, number, day, hasEnded);
+                        day.isGivenUp = number < firstKeptDay && ++day.overdueSlots >= MOST_OVERDUE_SLOTS;
                     } catch (IOException | RuntimeException | OutOfMemoryError e) {
                         day.isGivenUp = number < firstKeptDay;
                         throw e;
@@ -109,8 +114,7 @@ final class AuditRounds {
     }
 
     private static int intervalMinutes(List<SlotInfo> slots) {
-        long bytes = slots.stream().mapToLong(SlotInfo::bytesWhenOpen).sum();
-        return Math.clamp(bytes / BYTES_A_MINUTE, 1, LONGEST_INTERVAL_MINUTES);
+        return Math.clamp(SlotInfo.bytesOf(slots) / BYTES_A_MINUTE, 1, LONGEST_INTERVAL_MINUTES);
     }
 
     /** Goes by hashes, since checkpoints and splits may cut the slots anew between two steps. */

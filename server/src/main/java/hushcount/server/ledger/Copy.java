@@ -250,7 +250,8 @@ final class Copy implements FeedServer.Source {
 
     private Seals seals(Standing standing, Progress progress) {
         int firstMinute = progress.nextMinute();
-        int end = Math.min(standing.openMinute(), firstMinute + progress.mostMinutesAtOnce());
+        int audited = Math.min(standing.openMinute(), machine.firstUnauditedMinute(progress.firstUnagreedMinute()));
+        int end = Math.min(audited, firstMinute + progress.mostMinutesAtOnce());
         return outbox().sumsThrough(standing.openMinute() - 1)
                 .filter(_ -> end > firstMinute)
                 .map(sums -> new Seals(

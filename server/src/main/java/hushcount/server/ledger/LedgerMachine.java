@@ -52,7 +52,7 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
     private static final FileFormat STATE_FORMAT = new FileFormat("HCLS", 1);
     private static final byte[] APPLIED = {1};
     static final byte[] NOT_APPLIED = {};
-    /** Slots of this size open in about a tenth of a second. */
+    /** Slots of this size are opened, or audited, in about a tenth of a second. */
     private static final long SMALL_SHARD_BYTES = 16 << 20;
 
     private static final Logger LOG = LoggerFactory.getLogger(LedgerMachine.class);
@@ -108,7 +108,8 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
     }
 
     /** All that a load makes, and the next one replaces. */
-    private record Loaded(Committed committed, ShardFiles files, ShardJudge judge, AuditRounds rounds) {}
+    private record Loaded(
+            Committed committed, ShardFiles files, ShardJudge judge, AuditRounds rounds, SealAudit seals) {}
 
     final Setting setting;
 
@@ -313,18 +314,45 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
                 Standing now = standing;
                 return now != null && state.rounds.step(now.openMinute(), firstKeptDay.get());
             }
-        } catch (AuditException e) {
-            failAudit(e);
-        } catch (DamagedFileException e) {
-            fail(state.files, e);
-            return false;
         } catch (IOException e) {
-            if (state.equals(loaded)) {
-                throw e;
+            takeFailure(state, e);
+            if (e instanceof DamagedFileException) {
+                return false;
             }
         }
         tellOfFiles(state);
         return true;
+    }
+
+    /** No release may have that minute or a later one by this copy's word. Ask for the standing first. */
+    int firstUnauditedMinute(int firstUnagreedMinute) {
+        Loaded state = loaded;
+        return state == null ? Integer.MAX_VALUE : state.seals.firstUnauditedMinute(firstUnagreedMinute);
+    }
+
+    /** Audits what a release waits for, on the one thread that does so, and returns whether that has freed a seal. */
+    boolean auditSeals(int firstUnagreedMinute) throws IOException {
+        Loaded state = loaded;
+        Standing now = standing;
+        if (state == null || now == null || failedAudit != null) {
+            return false;
+        }
+        try {
+            return state.seals.catchUp(firstUnagreedMinute, now.openMinute());
+        } catch (IOException e) {
+            takeFailure(state, e);
+            return false;
+        }
+    }
+
+    private void takeFailure(Loaded state, IOException cause) throws IOException {
+        if (cause instanceof AuditException finding) {
+            failAudit(finding);
+        } else if (cause instanceof DamagedFileException) {
+            fail(state.files, cause);
+        } else if (state.equals(loaded)) {
+            throw cause;
+        }
     }
 
     @Override
@@ -556,7 +584,7 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
                 setting.threads,
                 setting.limits.judging(),
                 committed.commit(files.reading()));
-        loaded = new Loaded(committed, files, judge, new AuditRounds(files));
+        loaded = new Loaded(committed, files, judge, new AuditRounds(files), new SealAudit(files, SMALL_SHARD_BYTES));
         publish(committed.standing(), committed.fenceFloor());
         judge.review();
         surroundings.filesGrew();
@@ -604,6 +632,7 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
         for (Committed.DayEffects part : outcome.effects()) {
             state.files.append(part.day(), part.calibration(), part.effects());
             state.rounds.noteEffects(part.day());
+            state.seals.noteEffects(part.day(), state.committed.standing().openMinute());
         }
         if (state.files.pendingBytes() >= setting.limits.files().runBytes()) {
             surroundings.filesGrew();

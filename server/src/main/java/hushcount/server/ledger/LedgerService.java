@@ -70,6 +70,7 @@ public final class LedgerService implements AutoCloseable {
     private final DayFiles dayFiles;
     private final Capacity capacity;
     private final AuditAlarm auditAlarm;
+    private final SealAuditor auditor;
     private final Map<Integer, Copy> copies = new ConcurrentHashMap<>();
     private final Backlogs backlogs;
     private final Heirs heirs;
@@ -112,6 +113,7 @@ public final class LedgerService implements AutoCloseable {
         self = peers.self();
         this.cluster = cluster;
         auditAlarm = new AuditAlarm(directory);
+        auditor = new SealAuditor(env, cluster, copies.values());
         backlogs = new Backlogs(this::copyBacklogs, new MemoryShares(env.memoryBytes()));
         lease = new Lease(env);
         processor = new ProcessorGauge(env);
@@ -270,6 +272,7 @@ public final class LedgerService implements AutoCloseable {
     public void close() throws IOException {
         upkeep.close();
         sweeper.close();
+        auditor.close();
         replicas.prepareToStop();
         leads.close();
         feed.close();
@@ -524,6 +527,7 @@ public final class LedgerService implements AutoCloseable {
 
         @Override
         public void sealed() {
+            auditor.wake();
             cluster.reportSoon();
         }
 

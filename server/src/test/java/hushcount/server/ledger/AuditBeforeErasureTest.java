@@ -75,17 +75,21 @@ class AuditBeforeErasureTest {
 
     /** Only proposals reach it, and each is applied at once. */
     private static Replica replicaThatLogs(int times, LedgerMachine machine) {
-        return standIn(Replica.class, (_, _, arguments) -> {
-            JudgedEntry entry = JudgedEntry.decode((byte[]) arguments[0]);
-            List<JudgedEntry.DayPart> days = entry.days().stream()
-                    .flatMap(part -> Collections.nCopies(times, part).stream())
-                    .toList();
-            byte[] logged = new JudgedEntry(entry.position(), entry.advance(), entry.stamps(), days).encode();
-            return CompletableFuture.completedFuture(machine.apply(0, logged));
-        });
+        return standIn(
+                Replica.class,
+                (_, _, arguments) -> CompletableFuture.completedFuture(
+                        machine.apply(0, withEventsRepeated(times, (byte[]) arguments[0]))));
     }
 
-    private static <T> T standIn(Class<T> type, InvocationHandler handler) {
+    static byte[] withEventsRepeated(int times, byte[] proposed) {
+        JudgedEntry entry = JudgedEntry.decode(proposed);
+        List<JudgedEntry.DayPart> days = entry.days().stream()
+                .flatMap(part -> Collections.nCopies(times, part).stream())
+                .toList();
+        return new JudgedEntry(entry.position(), entry.advance(), entry.stamps(), days).encode();
+    }
+
+    static <T> T standIn(Class<T> type, InvocationHandler handler) {
         return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
     }
 }

@@ -81,6 +81,21 @@ class AuditRoundsTest {
         assertThat(rounds.firstUnauditedDay()).isGreaterThan(DAY);
     }
 
+    @Test
+    void anErasureThatIsDueWaitsForAFewSlotsOnly() throws IOException {
+        History large = new History(2, 8_000, 30_000);
+        large.feed(files, DAY - 1, 0, large.size());
+        rounds.noteEffects(DAY - 1);
+        assertThat(files.slots(DAY - 1)).hasSizeGreaterThan(AuditRounds.MOST_OVERDUE_SLOTS);
+
+        // The first step only begins the round.
+        for (int step = 0; step <= AuditRounds.MOST_OVERDUE_SLOTS; step++) {
+            assertThat(rounds.firstUnauditedDay()).isEqualTo(DAY - 1);
+            assertThat(rounds.step(NOON, DAY)).isTrue();
+        }
+        assertThat(rounds.firstUnauditedDay()).isEqualTo(DAY);
+    }
+
     private void appendAgain(int effect) {
         HISTORY.append(files, DAY, effect, effect + 1);
         rounds.noteEffects(DAY);
