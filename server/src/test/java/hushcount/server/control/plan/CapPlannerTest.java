@@ -18,6 +18,8 @@ import hushcount.server.counter.query.CounterReader;
 import hushcount.server.counter.query.KeyCounts;
 import hushcount.server.ledger.ListenerSize;
 import hushcount.server.settings.Settings;
+import hushcount.server.settings.SettingsToml;
+import hushcount.server.view.Level;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
@@ -122,6 +124,22 @@ class CapPlannerTest {
         nowMillis = Minutes.startMillis(MIDNIGHT + 23 * 60 + 25);
         assertThat(afterSeconds(0)).isEmpty();
         assertThat(afterSeconds(11)).isPresent();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {4, 5})
+    void aSpacedRollupInheritsNoMorePerKeyThanItsRuleAllows(int level) {
+        cluster.state = cluster.state.withNext(cluster.state.topology().roster().with(Level.at(level)));
+        cluster.order(new AdminRequest.ApplyConfig(SettingsToml.parse("""
+                caps.expected_events = 3000
+                rollups = [{key = ["track"], share = 0.2, repeats = "spaced"}]""")));
+        nowMillis = HURRIED_MILLIS;
+
+        Parameters day = afterSeconds(0).or(() -> afterSeconds(11)).orElseThrow();
+
+        assertThat(day.caps().perKey()).isGreaterThan(Caps.MAX_PER_KEY_SPACED);
+        assertThat(day.capsOf(1).perKey()).isEqualTo(Caps.MAX_PER_KEY_SPACED);
+        assertThat(day.rollups().getFirst().caps().perKey()).isEqualTo(level == 4 ? Caps.MAX_PER_KEY_SPACED : null);
     }
 
     @Test
