@@ -46,6 +46,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Real counters with real files, between scripted ledgers and a controller that the test's thread plays. */
 final class CounterCluster extends StagedViews implements AutoCloseable {
@@ -269,9 +270,10 @@ final class CounterCluster extends StagedViews implements AutoCloseable {
     }
 
     /** Gives a day that has not begun these known keys, whose file no node has yet. */
-    void plan(int day, List<KnownKey> knownKeys) throws IOException {
+    void plan(int day, List<KnownKey> knownKeys, KnownKey... onlyInTheFile) throws IOException {
         try (var file = new KnownKeysFile.Writer(root.resolve("known-" + day))) {
-            knownKeys.forEach(key -> file.add(new KeyHasher(KEY).hash(key.bytes()), key.bytes(), key.deviations()));
+            Stream.concat(knownKeys.stream(), Stream.of(onlyInTheFile))
+                    .forEach(key -> file.add(new KeyHasher(KEY).hash(key.bytes()), key.bytes(), key.deviations()));
         }
         references.put(
                 day,

@@ -5,6 +5,7 @@ import static hushcount.server.counter.CounterCluster.MIDNIGHT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.fixtures.Eventually;
+import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Parameters;
 import hushcount.server.catalogue.KnownKey;
 import java.io.IOException;
@@ -53,6 +54,18 @@ class KnownKeyListingTest {
                             .allMatch(shard -> Files.exists(cluster.file("n1", shard, NEXT, "archive"))));
             new Expect(cluster, NEXT).newest();
             new Expect(cluster, NEXT).lookUps(START + 30, START + 31, START + 700, START + 1439);
+        }
+    }
+
+    @Test
+    void aKnownKeyOfARollupThatThePlanLacksIsPassedOver() throws IOException {
+        try (var cluster = new CounterCluster(root, 1, Parameters.DEFAULT, START - 2, "n1")) {
+            cluster.plan(NEXT, KNOWN, new KnownKey(KeyCodec.encode(1, List.of("Ada")), 2));
+            cluster.deliverKnownKeys("n1", NEXT);
+            cluster.playThrough(START - 1);
+            cluster.playThrough(START + 31);
+
+            new Expect(cluster, NEXT).newest();
         }
     }
 

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -106,9 +107,27 @@ public final class CataloguePlanner {
         }
     }
 
+    /**
+     * A day's final keys.
+     *
+     * @param catalogue the file that they need, if any
+     * @param lacksCatalogue whether one is stored that they had to do without
+     */
+    record Fitted(Parameters parameters, @Nullable String catalogue, boolean lacksCatalogue) {}
+
+    /** All that they follow from. Fitting may read the whole catalogue, so it is not repeated for the same order. */
+    private record Order(
+            int day,
+            Parameters chosen,
+            WatchList watch,
+            @Nullable StoredCatalogue stored,
+            boolean isLacked) {}
+
     private final LocalFiles files;
     private final NodeReports nodeReports;
     private final PlanPatience patience;
+    private @Nullable Order order;
+    private @Nullable Fitted fitted;
 
     public CataloguePlanner(Environment env, LocalFiles files, NodeReports nodeReports) {
         this.files = files;
@@ -116,12 +135,29 @@ public final class CataloguePlanner {
         patience = new PlanPatience(env);
     }
 
-    /** For the first day that has no plan; empty while this node or another may yet plan it with the catalogue. */
-    Optional<Frozen> next(ControllerState state, long nowMillis) {
-        int day = Calendar.firstUnfrozenDay(state);
-        boolean waits = isAwaited(state) || patience.timesSpent(state, nowMillis) == 0;
-        return read(state, day)
-                .or(() -> waits ? Optional.empty() : Optional.of(new Frozen(day, Catalogue.EMPTY, false)));
+    /** For the first day that has no plan. Without a readable copy, it fits the keys to an empty catalogue. */
+    Fitted fit(ControllerState state, Parameters chosen) {
+        var wanted = new Order(
+                Calendar.firstUnfrozenDay(state),
+                chosen,
+                state.policy().settings().watch(),
+                state.schedule().catalogue(),
+                lackedFile(state).isPresent());
+        if (fitted == null || !wanted.equals(order)) {
+            Optional<Frozen> stored = read(state, wanted.day);
+            Frozen frozen = stored.orElse(new Frozen(wanted.day, Catalogue.EMPTY, false));
+            Parameters keys = frozen.applyTo(chosen, wanted.watch);
+            boolean isNeeded = keys.needCatalogue() && frozen.catalogue.rows() > 0;
+            fitted = new Fitted(keys, isNeeded ? frozen.catalogue.id() : null, stored.isEmpty());
+            // A copy that has failed under this reading may be replaced before the next.
+            order = stored.isEmpty() == wanted.isLacked ? wanted : null;
+        }
+        return fitted;
+    }
+
+    /** Until shortly before the day, the operator may still bring a lost catalogue back. */
+    boolean mayGoWithout(ControllerState state, long nowMillis) {
+        return !isAwaited(state) && patience.timesSpent(state, nowMillis) > 0;
     }
 
     /** Whether this node lacks a catalogue that can still be had. The wait begins with the first call for a day. */

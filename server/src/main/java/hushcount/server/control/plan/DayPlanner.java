@@ -4,7 +4,6 @@ import hushcount.env.Environment;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.DayPlan;
 import hushcount.privacy.DaySecret;
-import hushcount.privacy.Parameters;
 import hushcount.server.control.release.Calendar;
 import hushcount.server.control.state.ControllerState;
 import hushcount.server.view.View;
@@ -44,13 +43,18 @@ public final class DayPlanner {
         if (catalogues.isAwaited(state) || awaitsRestart(state)) {
             return Optional.empty();
         }
-        // Both are asked every time, so that their waits run side by side.
-        Optional<Parameters> parameters = caps.next(state, nowMillis);
-        Optional<KnownKeysPlanner.Choice> known = knownKeys.next(state, parameters.orElse(null), nowMillis);
-        if (parameters.isEmpty() || known.isEmpty()) {
+        // Known keys name their rollups by position, so the catalogue must have settled those first.
+        Optional<CataloguePlanner.Fitted> keys =
+                caps.next(state, nowMillis).map(chosen -> catalogues.fit(state, chosen));
+        // Asked even without keys, so that the waits run side by side.
+        Optional<KnownKeysPlanner.Choice> known = knownKeys.next(
+                state, keys.map(CataloguePlanner.Fitted::parameters).orElse(null), nowMillis);
+        if (keys.isEmpty()
+                || known.isEmpty()
+                || (keys.get().lacksCatalogue() && !catalogues.mayGoWithout(state, nowMillis))) {
             return Optional.empty();
         }
-        return catalogues.next(state, nowMillis).map(frozen -> planOf(state, parameters.get(), known.get(), frozen));
+        return Optional.of(planOf(Calendar.firstUnfrozenDay(state), keys.get(), known.get()));
     }
 
     /** After {@link #next} has given no plan: the members of the controller that could make it in this node's place. */
@@ -66,22 +70,11 @@ public final class DayPlanner {
                 && env.nanoTime() - termBeganNanos < LONGEST_RESTART.toNanos();
     }
 
-    private DayPlan planOf(
-            ControllerState state,
-            Parameters parameters,
-            KnownKeysPlanner.Choice known,
-            CataloguePlanner.Frozen frozen) {
-        Parameters chosen = frozen.applyTo(
-                parameters.priced(known.meanPrice()), state.policy().settings().watch());
-        return new DayPlan(
-                        frozen.day(),
-                        Calibration.of(chosen).withPrices(known.prices()),
-                        DaySecret.generate(env.secureRandom()),
-                        known.file())
+    private DayPlan planOf(int day, CataloguePlanner.Fitted keys, KnownKeysPlanner.Choice known) {
+        Calibration calibration =
+                Calibration.of(keys.parameters().priced(known.meanPrice())).withPrices(known.prices());
+        return new DayPlan(day, calibration, DaySecret.generate(env.secureRandom()), known.file())
                 .withListingLadder(known.ladder())
-                .withCatalogue(
-                        chosen.needCatalogue() && frozen.catalogue().rows() > 0
-                                ? frozen.catalogue().id()
-                                : null);
+                .withCatalogue(keys.catalogue());
     }
 }

@@ -1,5 +1,6 @@
 package hushcount.server.counter.tally;
 
+import hushcount.privacy.KeyCodec;
 import hushcount.privacy.adaptive.KnownKeys;
 import hushcount.privacy.noise.Salts;
 import hushcount.server.catalogue.KnownKey;
@@ -26,11 +27,15 @@ final class KnownKeyTests {
     private int interned;
     private int withBar;
 
-    KnownKeyTests(Plan plan, KeyHasher hasher, KeyTable table, List<KnownKey> keys) {
+    KnownKeyTests(Plan plan, KeyHasher hasher, KeyTable table, List<KnownKey> planned) {
         this.plan = plan;
         this.hasher = hasher;
         this.table = table;
-        this.keys = keys;
+        // 4.0.0 drafted known keys also for rollups that it then left out of the plan.
+        int keyIndexes = plan.calibration().parameters().keys().size();
+        keys = planned.stream()
+                .filter(key -> KeyCodec.keyIndex(key.bytes(), 0) < keyIndexes)
+                .toList();
         ordinals = new int[keys.size()];
         bars = new long[keys.size()];
     }
