@@ -29,6 +29,7 @@ bug of the last round of testing: who found it, its cause, the fix and the test.
 | | [event-parsing.md](event-parsing.md) | Why JSON and CSV have parsers of their own |
 | | [rpc.md](rpc.md) | Selector threads against virtual threads, dead peers, and certificates |
 | Ledgers | [ledger.md](ledger.md) | One kind of log entry, pacing, splits, and the rows' way to the counters |
+| | [ending-a-day.md](ending-a-day.md) | Erasing on time without a quorum, while no node's guess binds its shard |
 | | [listener-table.md](listener-table.md) | The first off-heap layout of listeners' ids and caps, and snapshots that do not stall |
 | | [bounded-state.md](bounded-state.md) | Flat slots, ids that expire, and a filter against count-min for plays by key |
 | | [judging-once.md](judging-once.md) | The ledger whose leader alone judges: its protocol, the evidence for it, and what remains to do |

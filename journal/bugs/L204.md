@@ -1,0 +1,13 @@
+# L204: one machine's clock jump erased a shard's day
+
+**Found by** a model that tested 4.0.0, and had not written it.
+
+**How it showed.** A machine's wall and monotonic clocks jumped by 26 hours while its network was gone for 2 s. Its shard then called every event `late` until midnight.
+
+**Cause.** The jump made the peers' readings seem old, and the node carried the time on by two clocks that it took for independent. It spread as in [L203](L203.md).
+
+**Fix.** A gap between two looks at the clock counts as 10 s at most. The fix of L203 stands behind that.
+
+**Cost.** A node that is paused and then stays cut off erases late by as long as the pause, as one that was down always did.
+
+**Tests.** `HorizonTest.aJumpOfBothClocksEndsNoDay`, and `CLOCK_JUMP` in the simulation. `RememberedHorizonTest` now asks every second, where it moved the clock a minute at a time. It demands the same millisecond.
