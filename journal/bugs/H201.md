@@ -10,4 +10,4 @@
 
 **Cost.** The other nodes carry its leads meanwhile. A node can still win an election without the files, and then hands over.
 
-**Tests.** `LedgerServiceTest.aNodeLeadsOnlyOnceItHasTheDaysCatalogue`.
+**Tests.** `DayFilesTest`.

@@ -645,6 +645,7 @@ components:
         status: {enum: [invalid, duplicate, late, early, capped, counted, retry]}
         minute: {$ref: "#/components/schemas/Time"}
         reason: {type: string}
+        may_have_counted: {description: "Given for a late event of a day whose ids are erased, so that an earlier send may have counted.", const: true}
     Row:
       description: The key's fields, and its published count. Numbers are null only for unlisted keys under lookups = "listed".
       type: object

@@ -85,6 +85,18 @@ class IngestTest extends WithStagedNode {
     }
 
     @Test
+    void aLateEventOfAnErasedDayMayHaveCounted() throws Exception {
+        JsonNode results = post(
+                        NDJSON, event("1").replace("2026", "2025") + event("2").replace("-03-", "-02-"))
+                .json()
+                .get("results");
+
+        assertThat(results.findValuesAsString("status")).containsExactly("late", "late");
+        assertThat(results.get(0).path("may_have_counted").asBoolean()).isTrue();
+        assertThat(results.get(1).has("may_have_counted")).isFalse();
+    }
+
+    @Test
     void aLogShipperCanAskFor200ThoughSomeEventsAreRefused() throws Exception {
         StagedNode.Answer answer = node.post("ingest", "/v1/events?refusals_ok=true", NDJSON, event("1") + "\n{oops");
 

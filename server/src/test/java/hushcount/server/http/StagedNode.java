@@ -223,6 +223,9 @@ final class StagedNode implements AutoCloseable {
                         event.index(),
                         late ? Verdict.LATE : countedIds.add(event.fingerprint()) ? Verdict.COUNTED : Verdict.DUPLICATE,
                         minute);
+                if (minute < StagedController.FIRST - 100 * Minutes.PER_DAY) {
+                    verdicts.markMayHaveCounted(event.index());
+                }
             }
             outcomes.add(ledgerBusy ? new Ingest.Busy() : new Ingest.Judged(verdicts));
         }
