@@ -5,7 +5,15 @@ import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tngtech.archunit.base.DescribedPredicate;
+import com.tngtech.archunit.core.domain.JavaAccess;
 import com.tngtech.archunit.core.domain.JavaClasses;
+import hushcount.server.catalogue.Catalogue;
+import hushcount.server.catalogue.KeyJudge;
+import hushcount.server.counter.query.KeyFilter;
+import hushcount.server.read.Access;
+import hushcount.server.read.edition.Editions;
+import hushcount.server.store.DayKeys;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -78,6 +86,41 @@ class ArchitectureTest {
                 .dependOnClassesThat()
                 .resideInAPackage("org.apache.ratis..")
                 .check(PROGRAM);
+    }
+
+    /** A read may span many editions of the catalogue, and goes wrong if it picks one of them by itself. */
+    @Test
+    void readsLearnOfADaysCatalogueOnlyFromTheirEditions() {
+        noClasses()
+                .that()
+                .resideInAnyPackage("hushcount.server.read..", "hushcount.server.http..")
+                .and()
+                .resideOutsideOfPackage("hushcount.server.read.edition")
+                .and()
+                .doNotBelongToAnyOf(DayKeys.class)
+                .should()
+                .dependOnClassesThat()
+                .belongToAnyOf(KeyJudge.class)
+                .orShould()
+                .accessTargetWhere(isTo(Catalogue.class, "edition"))
+                .orShould()
+                .accessTargetWhere(isTo(DayKeys.class, "catalogue|catalogueOf"))
+                .orShould()
+                .accessTargetWhere(isTo(KeyFilter.class, "within"))
+                .check(PROGRAM);
+        noClasses()
+                .that()
+                .doNotBelongToAnyOf(Access.class, Editions.class)
+                .should()
+                .accessTargetWhere(isTo(Editions.class, "<init>|none"))
+                .check(PROGRAM);
+    }
+
+    private static DescribedPredicate<JavaAccess<?>> isTo(Class<?> owner, String members) {
+        return DescribedPredicate.describe(
+                owner.getSimpleName() + "." + members,
+                access -> access.getTargetOwner().isEquivalentTo(owner)
+                        && access.getName().matches(members));
     }
 
     /** NullAway silently skips a package that is not marked. */

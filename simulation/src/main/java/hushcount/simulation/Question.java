@@ -2,11 +2,11 @@ package hushcount.simulation;
 
 import hushcount.formats.Json;
 import hushcount.formats.output.RowFormat;
-import hushcount.server.catalogue.Catalogue;
 import hushcount.server.counter.query.CounterReader;
 import hushcount.server.read.Listings;
 import hushcount.server.read.LookUps;
 import hushcount.server.read.Selection;
+import hushcount.server.read.edition.Editions;
 import hushcount.server.read.keys.KeyListBody;
 import hushcount.server.read.release.Cadence;
 import hushcount.server.read.release.LocalDays;
@@ -68,23 +68,23 @@ record Question(Kind kind, int minute, int keyIndex, String track, String region
         int first = Math.max(release.firstOfDay(), release.view().schedule().firstMinute());
         Period period = Period.ofLength(PERIOD_MINUTES, release);
         Listings listings = new Listings(
-                api.env(), counters, api.charts().reader(counters, Catalogue.EMPTY), Catalogue.EMPTY, Room.UNLIMITED);
+                api.env(), counters, api.charts().reader(counters, Editions.none()), Editions.none(), Room.UNLIMITED);
         return switch (kind) {
-            case LOOK_UP -> new LookUps(api.env(), counters, Catalogue.EMPTY, Room.UNLIMITED).one(release, period, key);
+            case LOOK_UP -> new LookUps(api.env(), counters, Editions.none(), Room.UNLIMITED).one(release, period, key);
             case CATALOGUE ->
-                new LookUps(api.env(), counters, Catalogue.EMPTY, Room.UNLIMITED)
+                new LookUps(api.env(), counters, Editions.none(), Room.UNLIMITED)
                         .many(release, null, catalogue(fields, Map.of()));
             case SUM ->
-                new LookUps(api.env(), counters, Catalogue.EMPTY, Room.UNLIMITED)
+                new LookUps(api.env(), counters, Editions.none(), Room.UNLIMITED)
                         .many(release, period, catalogue(fields, Map.of("group_by", fields.subList(1, fields.size()))));
             case SERIES ->
-                new LookUps(api.env(), counters, Catalogue.EMPTY, Room.UNLIMITED)
+                new LookUps(api.env(), counters, Editions.none(), Room.UNLIMITED)
                         .series(
                                 Timeline.stepping(
                                         release.view(), Math.max(first, minute - 20), minute, 1, Room.UNLIMITED),
                                 key);
             case PERIODS ->
-                new LookUps(api.env(), counters, Catalogue.EMPTY, Room.UNLIMITED)
+                new LookUps(api.env(), counters, Editions.none(), Room.UNLIMITED)
                         .series(
                                 Timeline.per(
                                         release.view(),

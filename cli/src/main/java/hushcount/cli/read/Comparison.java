@@ -129,8 +129,11 @@ final class Comparison {
 
     /** The first that names a track or one of its details. A region in its place would read another album's name as noise. */
     private static String comparedField(Api api, Map<String, String> key) {
-        String track =
-                api.read("/v1/privacy").require().required("key").required(0).asString();
+        JsonNode described = api.read("/v1/catalogue").require().path("field");
+        String track = (described.isString()
+                        ? described
+                        : api.read("/v1/privacy").require().required("key").required(0))
+                .asString();
         return key.keySet().stream()
                 .filter(name -> name.equals(track) || Catalogue.DETAILS.contains(name))
                 .findFirst()

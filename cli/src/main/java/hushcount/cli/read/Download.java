@@ -36,6 +36,15 @@ public final class Download {
         return new Download(api, Question.about(List.of()).with("key", String.join(",", fields)), format);
     }
 
+    Download since(@Nullable String start) {
+        return new Download(api, question.with("since", start), format);
+    }
+
+    /** False between the releases of an hourly or daily rollup. */
+    boolean hasValuesAt(Instant minute) {
+        return api.read(largestAt(minute)).status() != 400;
+    }
+
     void copy(@Nullable String minute, OutputStream out) throws IOException {
         String name = Api.encode(Objects.requireNonNullElse(minute, "latest"));
         api.copy(question.with("with_minute", true).at("/v1/releases/" + name + "/counts"), out);
@@ -43,11 +52,18 @@ public final class Download {
 
     /** The listed row with the largest count, if there is one. */
     public Optional<JsonNode> largestRow(Instant minute) {
-        String top = question.with("format", "json")
+        return api.read(largestAt(minute))
+                .require()
+                .required("rows")
+                .valueStream()
+                .findFirst();
+    }
+
+    private String largestAt(Instant minute) {
+        return question.with("format", "json")
                 .with("minute", minute)
                 .with("n", 1)
                 .at("/v1/top");
-        return api.read(top).require().required("rows").valueStream().findFirst();
     }
 
     /** Returns the file, which is named after the minute. */

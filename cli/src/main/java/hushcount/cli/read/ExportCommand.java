@@ -130,7 +130,7 @@ public final class ExportCommand implements Callable<Integer> {
         }
         from = fromText == null ? null : Times.from(fromText);
         to = toText == null ? null : Times.through(toText, ZoneOffset.UTC);
-        Download download = new Download(api, keys.question().with("since", since), format());
+        Download download = new Download(api, keys.question(), format());
         if (kafka != null) {
             publish(api, kafka);
         } else if (from != null || follow) {
@@ -138,7 +138,7 @@ public final class ExportCommand implements Callable<Integer> {
         } else if (to != null || every != null) {
             throw Failure.misuse((to != null ? "--to" : "--every") + " needs --from");
         } else {
-            write(body -> download.copy(minute, body));
+            write(body -> download.since(since).copy(minute, body));
         }
         return 0;
     }
@@ -158,9 +158,7 @@ public final class ExportCommand implements Callable<Integer> {
         int span = every == null ? 1 : Times.spanMinutes(every);
         Path folder = Files.createDirectories(out);
         SpanEnds ends = new SpanEnds(
-                span,
-                release -> ReleaseWalk.isLost(api, release),
-                release -> StandardOutput.println(download.saveIn(folder, release)));
+                span, release -> ReleaseWalk.isLost(api, release), new SpanFiles(download, folder, span, since));
         run(api, new ReleaseWalk(api, first(api), ends));
         if (ends.written() == 0) {
             throw new Failure(

@@ -185,7 +185,7 @@ public final class GetCommand implements Callable<Integer> {
         }
         options().forEach(body::put);
         // The node knows best which release is the latest of an hourly or daily rollup.
-        return series || (file == null && minute == null) ? body : body.put("minute", release.toString());
+        return series || minute == null || minute.equals("latest") ? body : body.put("minute", release.toString());
     }
 
     /** The release whose keys a file is read for. A series may end in the future. */

@@ -4,10 +4,13 @@ import hushcount.cli.api.Api;
 import hushcount.cli.api.Failure;
 import hushcount.cli.api.WholeFile;
 import hushcount.formats.output.RowFormat;
+import hushcount.privacy.WatchList;
 import java.time.ZoneId;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -54,10 +57,27 @@ final class PeriodExport {
                 .valueStream()
                 .map(JsonNode::asString)
                 .toList();
-        return Stream.concat(
-                        Stream.of(catalogue.required("field").asString()),
-                        subject.keySet().stream().filter(name -> !columns.contains(name)))
+        List<String> filters = subject.keySet().stream()
+                .filter(name -> !columns.contains(name))
+                .toList();
+        requireKeyFields(api, filters);
+        return Stream.concat(Stream.of(catalogue.required("field").asString()), filters.stream())
                 .distinct()
                 .toList();
+    }
+
+    /** The node would take any other name for a mere label, and give all events under it. */
+    private static void requireKeyFields(Api api, List<String> names) {
+        Set<String> fields = new TreeSet<>(Set.of(WatchList.FIELD));
+        api.read("/v1/privacy")
+                .require()
+                .findValues("key")
+                .forEach(key -> key.forEach(field -> fields.add(field.asString())));
+        for (String name : names) {
+            if (!fields.contains(name)) {
+                throw new Failure("neither a key nor the catalogue has \"" + name
+                        + "\". For a field of earlier days, give --key.");
+            }
+        }
     }
 }

@@ -156,9 +156,11 @@ class ChangingCatalogueIT {
     @Test
     void aSharedArtistsRowStaysHiddenOnceTheRivalsTrackIsWithdrawn() {
         assertThat(harbour.read("/v1/counts?artist=Ada&artist_id=a1&region=US&minute=2026-03-06")
-                        .status())
-                .as("a row with a rival's plays")
-                .isEqualTo(404);
+                        .require()
+                        .required("count")
+                        .asInt())
+                .as("her track at the label, without the rival's")
+                .isEqualTo(FANS);
     }
 
     @Test

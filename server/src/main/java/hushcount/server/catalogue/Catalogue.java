@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -188,31 +189,6 @@ public final class Catalogue {
         return scope;
     }
 
-    /**
-     * Whether its reader may look a key up. Where she may read any key, an unreleased one reads like any other.
-     *
-     * @param madeBy the whole edition that gave the key its details, as from {@link #makerOf}
-     */
-    public boolean allowsLookUp(Map<String, String> key, Catalogue madeBy) {
-        return scope.includes(key, madeBy, whole);
-    }
-
-    /** Whether an answer may name a key to its reader unasked. */
-    public boolean allowsListing(Map<String, String> key, Catalogue madeBy) {
-        return scope.includes(key, madeBy, whole)
-                && !scope.isEmbargoed(key, whole, whole)
-                && (madeBy.equals(whole) || !scope.isEmbargoed(key, madeBy, whole));
-    }
-
-    /**
-     * The whole edition that tells which items a key adds up. One that is gone vouches for no key.
-     *
-     * @param id of the edition that the key's rollup was counted with; empty if the key's fields came from the events
-     */
-    public Catalogue makerOf(String id) {
-        return id.isEmpty() ? whole : whole.edition(id).orElse(EMPTY);
-    }
-
     /** The view's catalogue, which may be {@link #EMPTY}, unless this node has no copy of it yet. */
     public static Optional<Catalogue> of(View view, LocalFiles files) {
         StoredCatalogue stored = view.schedule().catalogue();
@@ -333,14 +309,79 @@ public final class Catalogue {
         if (!columns().containsAll(wanted.keySet())) {
             return Stream.empty();
         }
-        // The columns are in the order of how few rows share a value.
-        String column =
-                columns().stream().filter(wanted::containsKey).findFirst().orElseThrow();
-        int index = 1 + summary.indexed().indexOf(column);
-        return find(index, Objects.requireNonNull(wanted.get(column)))
-                .map(place -> (int) entry(index, place))
+        List<Search> searches = searchesFor(wanted);
+        IntStream offsets = searches.stream()
+                .map(search -> find(search.index, search.value).map(place -> (int) entry(search.index, place)))
+                .reduce(IntStream::concat)
+                .orElseThrow();
+        return (searches.size() > 1 ? offsets.sorted().distinct() : offsets)
                 .filter(offset -> isFirstOfItem(offset, wanted))
                 .mapToObj(offset -> rowAt(offset).item);
+    }
+
+    /** The rows with all of these details. If the key names an item, they are that item's only. */
+    public Stream<Row> rowsWith(Map<String, String> key, Map<String, String> wanted) {
+        String item = key.get(field());
+        Stream<String> items = item != null ? Stream.of(item) : wanted.isEmpty() ? Stream.empty() : itemsWith(wanted);
+        return items.flatMap(one -> rowsOf(one).stream()).filter(row -> row.has(wanted));
+    }
+
+    public boolean hasRowWith(Map<String, String> key, Map<String, String> wanted) {
+        return rowsWith(key, wanted).findAny().isPresent();
+    }
+
+    /** This edition's rows with these details that a later one changed or dropped. An index has them after the present rows. */
+    Stream<Row> replacedRowsWith(Map<String, String> wanted, Catalogue present) {
+        return searchesFor(wanted).stream()
+                .flatMapToInt(search ->
+                        offsetsFromLast(search).takeWhile(offset -> !present.hasRowAt(offset, rowAt(offset).item)))
+                .filter(offset -> hasRowAt(offset, rowAt(offset).item))
+                .mapToObj(this::rowAt)
+                .filter(row -> row.has(wanted));
+    }
+
+    private IntStream offsetsFromLast(Search search) {
+        int hash = hash(search.value.getBytes(UTF_8));
+        int end = hash == Integer.MAX_VALUE ? places() : firstAtLeast(search.index, hash + 1);
+        return IntStream.iterate(
+                        end - 1, place -> place >= 0 && hashAt(search.index, place) == hash, place -> place - 1)
+                .map(place -> (int) entry(search.index, place));
+    }
+
+    private boolean hasRowAt(int offset, String item) {
+        return history == null || rowOffsetsOf(item).anyMatch(own -> own == offset);
+    }
+
+    /** An item's rows or, if it was withdrawn, those of the last edition that had it. It ignores the scope. */
+    List<Row> latestRowsOf(String item) {
+        List<Row> rows = whole.rowsOf(item);
+        if (!rows.isEmpty()) {
+            return rows;
+        }
+        TreeMap<Integer, List<Row>> byLastEdition = new TreeMap<>();
+        find(0, item).forEach(place -> {
+            Row row = rowAt((int) entry(0, place));
+            if (row.item.equals(item)) {
+                byLastEdition
+                        .computeIfAbsent(rangeAt(place).last(), _ -> new ArrayList<>())
+                        .add(row);
+            }
+        });
+        return byLastEdition.isEmpty() ? rows : byLastEdition.lastEntry().getValue();
+    }
+
+    /** A value to find in one of the indexes. */
+    private record Search(int index, String value) {}
+
+    /** The columns are in the order of how few rows share a value. A name without an id is in the names' index only. */
+    private List<Search> searchesFor(Map<String, String> wanted) {
+        String rarest =
+                columns().stream().filter(wanted::containsKey).findFirst().orElseThrow();
+        return columns().stream()
+                .filter(column -> column.equals(rarest) || column.equals(NAME_COLUMNS.get(rarest)))
+                .map(column ->
+                        new Search(1 + summary.indexed().indexOf(column), Objects.requireNonNull(wanted.get(rarest))))
+                .toList();
     }
 
     /** The items that come out on a UTC day, with or without a time. */
@@ -366,7 +407,7 @@ public final class Catalogue {
     private boolean isFirstOfItem(int offset, Map<String, String> wanted) {
         Row row = rowAt(offset);
         return row.has(wanted)
-                && (history == null || rowOffsetsOf(row.item).anyMatch(own -> own == offset))
+                && hasRowAt(offset, row.item)
                 && shows(row)
                 && rowOffsetsOf(row.item)
                         .takeWhile(earlier -> earlier < offset)

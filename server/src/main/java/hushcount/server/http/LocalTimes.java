@@ -47,10 +47,19 @@ record LocalTimes(LocalDays days) {
         if (text == null) {
             return null;
         }
-        Integer length = DAY.matcher(text).matches()
-                ? Integer.valueOf(release.minute() + 1 - startOfDay("since", text))
-                : Query.length(text);
-        return length != null ? Period.ofLength(length, release) : Period.since(minute("since", text), release);
+        int start = startOfPeriod(text, release);
+        return DAY.matcher(text).matches() || Query.length(text) != null
+                ? Period.ofLength(release.minute() + 1 - start, release)
+                : Period.since(start - 1, release);
+    }
+
+    /** The first minute of that time, whether or not it is published. */
+    int startOfPeriod(String since, Release release) {
+        if (DAY.matcher(since).matches()) {
+            return startOfDay("since", since);
+        }
+        Integer length = Query.length(since);
+        return 1 + (length != null ? release.minute() - length : minute("since", since));
     }
 
     /** How long before a release an earlier period ends, which is given as that length or as its last minute. */

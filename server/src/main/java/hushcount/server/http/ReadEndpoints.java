@@ -4,7 +4,6 @@ import hushcount.env.Environment;
 import hushcount.formats.Json;
 import hushcount.formats.Minutes;
 import hushcount.formats.output.RowFormat;
-import hushcount.privacy.Publishing;
 import hushcount.server.admin.Refusal;
 import hushcount.server.catalogue.Catalogue;
 import hushcount.server.identity.Ceiling;
@@ -32,11 +31,11 @@ import java.io.IOException;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -102,8 +101,12 @@ final class ReadEndpoints {
         Integer minute = LocalTimes.UTC.release(exchange.segment());
         String since = query.option("since");
         Selection selection = query.selection();
-        Release release = release(exchange, minute, selection.fields(), since);
+        Release release = release(exchange, minute, selection, since, LocalTimes.UTC);
         Period period = LocalTimes.UTC.since(since, release);
+        if (minute == null) {
+            // Only a walk through every release expects some without rows.
+            selection.requirePublishedAt(release, access.catalogue(exchange.token()));
+        }
         exchange.reply().requireChunks();
         makeRoomForPages(exchange);
         send(exchange, listings(exchange, release).all(release, period, selection, withMinute), format);
@@ -116,10 +119,12 @@ final class ReadEndpoints {
         Integer minute = times.release(query.option("minute"));
         String since = query.option("since");
         Catalogue catalogue = access.catalogue(exchange.token());
-        Function<Release, Table> lookUp = release -> lookUps(exchange, release.minute())
-                .one(named(exchange, release), times.since(since, release), query.fields());
-        Function<Release, Table> atNewest =
-                latest -> lookUp.apply(newestOf(exchange, query.fields().keySet(), latest, lengthOf(since)));
+        Function<Release, Table> lookUp = release -> {
+            Period period = periodOf(query.fields().keySet(), times.since(since, named(exchange, release)));
+            return lookUps(exchange, List.of(new Stop(release, period))).one(release, period, query.fields());
+        };
+        Function<Release, Table> atNewest = latest -> lookUp.apply(
+                new NewestRelease(exchange.reply(), latest, query.fields().keySet()).since(since, times));
         // A sum may be too large to read on a guess at the latest release.
         Table row = minute != null
                 ? lookUp.apply(releases.at(minute))
@@ -136,40 +141,41 @@ final class ReadEndpoints {
         RowFormat format = formatAlone(exchange);
         KeyListBody body = keyList(exchange, List.of("minute", "since", "zone"));
         LocalTimes times = LocalTimes.in(body.options().get("zone"));
-        Release release = release(
+        Release release = release(exchange, body, times);
+        Period period = periodOf(
+                fieldsOf(exchange, body, release), times.since(body.options().get("since"), release));
+        send(
                 exchange,
-                times.release(body.options().get("minute")),
-                body.namesOfFirstKey(),
-                body.options().get("since"));
-        Period period = times.since(body.options().get("since"), release);
-        send(exchange, lookUps(exchange, body, release.minute()).many(release, period, body), format);
+                lookUps(exchange, body, List.of(new Stop(release, period))).many(release, period, body),
+                format);
     }
 
     private void movers(Exchange exchange) throws IOException, InterruptedException {
         RowFormat format = formatAlone(exchange);
         KeyListBody body = keyList(exchange, List.of("minute", "since", "against", "zone"));
         LocalTimes times = LocalTimes.in(body.options().get("zone"));
-        Release release = release(
-                exchange,
-                times.release(body.options().get("minute")),
-                body.namesOfFirstKey(),
-                body.options().get("since"));
-        Period period = times.since(body.options().get("since"), release);
+        Release release = release(exchange, body, times);
+        Period period = periodOf(
+                fieldsOf(exchange, body, release), times.since(body.options().get("since"), release));
         if (period == null) {
             throw new Refusal(400, "Movers need since: an earlier minute, a date, or a length of time such as 7d.");
         }
         String against = body.options().get("against");
         Period earlier = period.shiftedBack(against == null ? period.length() : times.against(against, release));
-        send(exchange, lookUps(exchange, body, release.minute()).movers(earlier, period, body), format);
+        send(
+                exchange,
+                lookUps(exchange, body, List.of(new Stop(earlier), new Stop(period)))
+                        .movers(earlier, period, body),
+                format);
     }
 
     private void series(Exchange exchange) throws IOException {
         Query query = new Query(exchange, releases.keyFields());
         RowFormat format = query.format(RowFormat.JSON);
-        Timeline timeline = timeline(exchange, query, query.fields().keySet());
+        Timeline timeline = timeline(exchange, query, _ -> query.fields().keySet());
         send(
                 exchange,
-                PeriodStarts.addTo(lookUps(exchange, timeline.lastMinute()).series(timeline, query.fields()), timeline),
+                PeriodStarts.addTo(lookUps(exchange, timeline.stops()).series(timeline, query.fields()), timeline),
                 format);
     }
 
@@ -182,16 +188,16 @@ final class ReadEndpoints {
         if (errorParts && (body.groupBy() == null || !body.options().containsKey("per"))) {
             throw new Refusal(400, "error_parts needs per and group_by.");
         }
-        Timeline timeline = timeline(exchange, new Query(body.options()), body.namesOfFirstKey());
+        Timeline timeline = timeline(exchange, new Query(body.options()), day -> fieldsOf(exchange, body, day));
         send(
                 exchange,
                 PeriodStarts.addTo(
-                        lookUps(exchange, body, timeline.lastMinute()).series(timeline, body, errorParts), timeline),
+                        lookUps(exchange, body, timeline.stops()).series(timeline, body, errorParts), timeline),
                 format);
     }
 
-    /** @param fields of the key. They are read once the options have been taken from the query. */
-    private Timeline timeline(Exchange exchange, Query query, Set<String> fields) {
+    /** @param fields of the key on a day. They are read once the options have been taken from the query. */
+    private Timeline timeline(Exchange exchange, Query query, Function<Release, Set<String>> fields) {
         Cadence per = query.cadence("per");
         Integer step = query.minutes("step");
         if (per != null && step != null) {
@@ -212,20 +218,40 @@ final class ReadEndpoints {
             from = Math.max(Objects.requireNonNullElse(from, Integer.MIN_VALUE), times.startOfDay("day", day));
             to = Math.min(Objects.requireNonNullElse(to, Integer.MAX_VALUE), times.endOfDay("day", day));
         }
-        int length = per == null
-                ? Objects.requireNonNullElse(step, 1)
-                : per.unit() == Cadence.Unit.MINUTES ? per.amount() : Minutes.PER_DAY;
-        int last = to != null
-                ? to
-                : Math.max(
-                        newestOf(exchange, fields, releases.latest(), length).minute(),
-                        Objects.requireNonNullElse(from, 0));
+        int everyMinutes = Objects.requireNonNullElse(step, 1);
+        if (from == null && to != null) {
+            from = times.days().startOfDayAt(to);
+        }
+        int last;
+        if (to != null && to < releases.viewFor(to).progress().nextMinute()) {
+            last = to;
+        } else {
+            Release latest = releases.latest();
+            int newest = new NewestRelease(exchange.reply(), latest, fields.apply(latest))
+                    .ofSeries(from, per, everyMinutes, times.days())
+                    .minute();
+            last = to != null && newest == latest.minute() ? to : Math.max(newest, Objects.requireNonNullElse(from, 0));
+        }
         int first = from != null ? from : times.days().startOfDayAt(last);
         View view = releases.viewFor(last);
         ReadRoom room = new ReadRoom(exchange);
-        return per != null
+        Timeline timeline = per != null
                 ? Timeline.per(view, first, last, per, times.days(), room)
-                : Timeline.stepping(view, first, last, Objects.requireNonNullElse(step, 1), room);
+                : Timeline.stepping(view, first, last, everyMinutes, room);
+        return timeline.readBy(fields.apply(timeline.stops().getLast().release()));
+    }
+
+    private static @Nullable Period periodOf(Set<String> fields, @Nullable Period asked) {
+        return asked == null ? null : asked.readBy(fields);
+    }
+
+    private Set<String> fieldsOf(Exchange exchange, KeyListBody body, Release day) {
+        return body.fieldsOfFirstKey(day, access.catalogue(exchange.token()));
+    }
+
+    private Set<String> fieldsOf(Exchange exchange, Selection selection, Release day) {
+        return Set.copyOf(
+                selection.keyOn(day.keys(), access.catalogue(exchange.token())).fields());
     }
 
     /** For a request whose other options are in its body. */
@@ -256,7 +282,7 @@ final class ReadEndpoints {
         Integer minute = times.release(query.option("minute"));
         List<String> groupBy = query.names("group_by");
         Selection selection = query.selection();
-        Release release = release(exchange, minute, selection.fields(), null);
+        Release release = release(exchange, minute, selection, null, times);
         rank(exchange, new Stop(release, null), new Ranking.Question(selection, groupBy, n, format));
     }
 
@@ -272,8 +298,9 @@ final class ReadEndpoints {
         Integer minute = times.release(query.option("minute"));
         List<String> groupBy = query.names("group_by");
         Selection selection = query.selection();
-        Release release = release(exchange, minute, selection.fields(), given);
-        Period period = Objects.requireNonNull(times.since(given, release));
+        Release release = release(exchange, minute, selection, given, times);
+        Period period =
+                Objects.requireNonNull(times.since(given, release)).readBy(fieldsOf(exchange, selection, release));
         rank(exchange, new Stop(period), new Ranking.Question(selection, groupBy, n, format));
     }
 
@@ -283,24 +310,27 @@ final class ReadEndpoints {
                 .write(counted -> open(exchange, counted, question.format()));
     }
 
-    private LookUps lookUps(Exchange exchange, int minute) {
-        return access.lookUps(exchange.token(), minute, new ReadRoom(exchange));
+    private LookUps lookUps(Exchange exchange, List<Stop> stops) {
+        return access.lookUps(exchange.token(), stops, new ReadRoom(exchange));
     }
 
-    private LookUps lookUps(Exchange exchange, KeyListBody body, int minute) {
+    private LookUps lookUps(Exchange exchange, KeyListBody body, List<Stop> stops) {
         ReadRoom room = new ReadRoom(exchange);
+        FieldValues values = access.fieldValues(exchange.token(), stops, new ReadRoom(exchange));
+        body.refuseAsLabels(releases.keyFields().stream()
+                .filter(name -> !Catalogue.DETAILS.contains(name))
+                .collect(Collectors.toSet()));
         body.spreadOver(name -> {
-            Release release = releases.at(minute);
-            if (!FieldValues.qualifies(name, release)) {
+            if (!values.qualifies(name)) {
                 return List.of();
             }
             room.reserve(Listings.PAGES_HEAP_BYTES);
             room.takeTurn();
-            return FieldValues.of(name, release, listings(exchange, release));
+            return values.of(name, fieldsOf(exchange, body, stops.getLast().release()));
         });
         // The blocks that the body was joined from are gone.
         room.reuse((HEAP_PER_BODY_BYTE - 1L) * body.bytes());
-        return access.lookUps(exchange.token(), minute, room);
+        return access.lookUps(exchange.token(), stops, room);
     }
 
     private Listings listings(Exchange exchange, Release release) {
@@ -323,27 +353,32 @@ final class ReadEndpoints {
         exchange.reply().json(ceiling == null ? spent : spent.putPOJO("ceiling", ceiling));
     }
 
-    /** @param minute null for the latest release of the key with these fields */
-    private Release release(Exchange exchange, @Nullable Integer minute, Set<String> fields, @Nullable String since) {
+    private Release release(
+            Exchange exchange,
+            @Nullable Integer minute,
+            Selection selection,
+            @Nullable String since,
+            LocalTimes times) {
+        if (minute != null) {
+            return named(exchange, releases.at(minute));
+        }
+        Release latest = releases.latest();
+
         return named(
                 exchange,
-                minute == null ? newestOf(exchange, fields, releases.latest(), lengthOf(since)) : releases.at(minute));
+                new NewestRelease(exchange.reply(), latest, fieldsOf(exchange, selection, latest)).since(since, times));
     }
 
-    /** An answer that an hourly or daily rollup takes back to an earlier release says so, or it would pass for the latest. */
-    private static Release newestOf(Exchange exchange, Set<String> fields, Release latest, int length) {
-        Release newest = latest.newestOf(fields, length);
-        if (newest.minute() < latest.minute()) {
-            Publishing publishing =
-                    latest.keys().namedBy(fields).orElseThrow().rule().publishing();
-            exchange.reply().header("Hushcount-Rollup", publishing.name().toLowerCase(Locale.ROOT));
-            exchange.reply().header("Hushcount-Latest", Minutes.format(latest.minute()));
+    private Release release(Exchange exchange, KeyListBody body, LocalTimes times) {
+        Integer minute = times.release(body.options().get("minute"));
+        if (minute != null) {
+            return named(exchange, releases.at(minute));
         }
-        return newest;
-    }
-
-    private static int lengthOf(@Nullable String since) {
-        return since == null ? 0 : Objects.requireNonNullElse(Query.length(since), 0);
+        Release latest = releases.latest();
+        return named(
+                exchange,
+                new NewestRelease(exchange.reply(), latest, fieldsOf(exchange, body, latest))
+                        .since(body.options().get("since"), times));
     }
 
     private static Release named(Exchange exchange, Release release) {

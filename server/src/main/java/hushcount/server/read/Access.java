@@ -10,10 +10,12 @@ import hushcount.server.identity.Grant;
 import hushcount.server.identity.Role;
 import hushcount.server.identity.Token;
 import hushcount.server.read.chart.Charts;
+import hushcount.server.read.edition.Editions;
 import hushcount.server.read.release.Releases;
 import hushcount.server.read.release.Room;
 import hushcount.server.read.release.Stop;
 import hushcount.server.store.LruCache;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -27,6 +29,7 @@ public final class Access {
     private final Catalogues catalogues;
     private final RecentLookUps recentLookUps;
     private final Charts charts;
+    private final LruCache<FieldValues.Name, List<String>> fieldValues;
     private final LruCache<Ranking.Name, CompletableFuture<Ranking.Answer>> answers;
 
     public Access(Environment env, Releases releases, CounterReader counters, LocalFiles files) {
@@ -36,6 +39,7 @@ public final class Access {
         catalogues = new Catalogues(releases, files);
         charts = new Charts(env, env.maxHeapBytes() / 10);
         recentLookUps = new RecentLookUps(env.maxHeapBytes() / 32);
+        fieldValues = new LruCache<>(env.maxHeapBytes() / 256);
         answers = new LruCache<>(env.maxHeapBytes() / 32);
     }
 
@@ -43,30 +47,39 @@ public final class Access {
         return catalogues.current().within(scopeOf(token));
     }
 
-    /** Reads keys by name, up to a minute. */
-    public LookUps lookUps(Token token, int minute, Room room) {
-        ScopedCounters scoped = scoped(token, minute);
-        return new LookUps(env, scoped, recentLookUps, scoped.seen(), room);
+    /** Reads keys by name, at these stops and no others. */
+    public LookUps lookUps(Token token, List<Stop> stops, Room room) {
+        ScopedCounters scoped = scoped(token, stops);
+        return new LookUps(env, scoped, recentLookUps, scoped.editions(), room);
     }
 
-    /** Reads listed keys, up to a minute. */
+    /** Reads one day's listed keys at a time, up to a minute. */
     public Listings listings(Token token, int minute, Room room) {
-        return listings(scoped(token, minute), room);
+        return listings(scoped(token, minute, List.of()), room);
+    }
+
+    public FieldValues fieldValues(Token token, List<Stop> stops, Room room) {
+        ScopedCounters scoped = scoped(token, stops);
+        return new FieldValues(stops, scoped.editions().present(), listings(scoped, room), fieldValues);
     }
 
     public Ranking ranking(Token token, Stop stop, Ranking.Question question, Room room) {
-        ScopedCounters scoped = scoped(token, stop.release().minute());
-        return new Ranking(env, listings(scoped, room), scoped.seen(), answers, stop, question);
+        ScopedCounters scoped = scoped(token, List.of(stop));
+        return new Ranking(env, listings(scoped, room), scoped.editions().present(), answers, stop, question);
     }
 
     private Listings listings(ScopedCounters scoped, Room room) {
-        return new Listings(env, scoped, scoped, scoped.seen(), room);
+        return new Listings(env, scoped, scoped, scoped.editions(), room);
     }
 
-    private ScopedCounters scoped(Token token, int minute) {
+    private ScopedCounters scoped(Token token, List<Stop> stops) {
+        return scoped(token, stops.getLast().release().minute(), stops);
+    }
+
+    private ScopedCounters scoped(Token token, int lastMinute, List<Stop> stops) {
         Catalogue seen = catalogue(token);
-        CounterReader all = counters.forRequest(minute);
-        return new ScopedCounters(all, charts.reader(all, seen), seen);
+        CounterReader all = counters.forRequest(lastMinute);
+        return new ScopedCounters(all, charts.reader(all, seen), new Editions(seen, stops));
     }
 
     /** The embargo goes by the minute that is being published, which neither this node's clock nor the request can move ahead. */

@@ -2,12 +2,14 @@ package hushcount.server.read;
 
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
+import hushcount.privacy.KeySpec;
 import hushcount.server.admin.Refusal;
 import hushcount.server.catalogue.Catalogue;
 import hushcount.server.counter.query.CounterReader;
 import hushcount.server.counter.query.KeyFilter;
 import hushcount.server.counter.query.Row;
 import hushcount.server.read.chart.ChartReader;
+import hushcount.server.read.edition.Editions;
 import hushcount.server.read.figure.ListedPages;
 import hushcount.server.read.figure.ListedRows;
 import hushcount.server.read.figure.Reading;
@@ -32,6 +34,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -78,13 +82,15 @@ public final class Listings {
     private final Environment env;
     private final CounterReader counters;
     private final ChartReader charts;
+    private final Editions editions;
     private final Catalogue catalogue;
     private final Room room;
     private boolean hasRoomForPages;
 
-    public Listings(Environment env, CounterReader counters, ChartReader charts, Catalogue catalogue, Room room) {
+    public Listings(Environment env, CounterReader counters, ChartReader charts, Editions editions, Room room) {
         this.room = room;
-        this.catalogue = catalogue;
+        this.editions = editions;
+        catalogue = editions.present();
         this.env = env;
         this.counters = counters;
         this.charts = charts;
@@ -131,6 +137,18 @@ public final class Listings {
         KeyFilter filter = selection.in(release.keys(), catalogue);
         Stop stop = new Stop(period);
         return table(stop, filter, Set.of(Extra.CHANGE), ranked(stop, selection, filter, n), new DetailsRoom(room));
+    }
+
+    /** The different values that a field has in the selected keys. */
+    List<String> valuesOf(String field, Release release, Selection selection) {
+        Set<String> values = new HashSet<>();
+        listedAt(release, selection).map(key -> key.getOrDefault(field, "")).forEach(value -> {
+            if (values.add(value)) {
+                room.reserve(heapBytesOf(List.of(value)));
+                KeyListBody.requireRoom(values.size());
+            }
+        });
+        return List.copyOf(values);
     }
 
     /** The keys that are largest or, with a period, rose most. */
@@ -195,7 +213,7 @@ public final class Listings {
                             + ".");
         }
         Stop stop = new Stop(release, period);
-        Bridge bridge = new Bridge(stop, release.keys(), catalogue);
+        Bridge bridge = new Bridge(stop, release.keys(), editions);
         if (bridge.carries(filter.keyIndex()) && !groupBy.containsAll(bridge.columnsOf(filter.keyIndex()))) {
             // A duet's change would count twice in one group.
             throw new Refusal(
@@ -203,8 +221,10 @@ public final class Listings {
                     "The period reaches back before the rollup %s began, so group_by must name %s."
                             .formatted(fields, String.join(" and ", bridge.columnsOf(filter.keyIndex()))));
         }
-        List<String> shared = release.keys().specs().get(filter.keyIndex()).rule().fromCatalogue().stream()
-                .filter(column -> !Catalogue.NAME_COLUMNS.containsKey(column))
+        KeySpec rollup = release.keys().specs().get(filter.keyIndex());
+        List<String> made = rollup.rule().fromCatalogue();
+        List<String> shared = made.stream()
+                .filter(column -> !made.contains(Catalogue.NAME_COLUMNS.getOrDefault(column, "")))
                 .toList();
         if (!groupBy.containsAll(shared)) {
             throw new Refusal(
@@ -215,6 +235,8 @@ public final class Listings {
         RowLayout layout = layout(stop, filter, period == null ? Set.of() : Set.of(Extra.CHANGE));
         FigureColumns figures = layout.figures();
         Map<List<String>, Sum> sums = new LinkedHashMap<>();
+        // Two editions of an album can share their name and their tracks, and differ only in their ids.
+        Map<Sum, List<byte[]>> namesakes = new HashMap<>();
         Function<Reading, List<List<String>>> groupsOf =
                 reading -> details.groupsOf(release.keys().decode(reading.key()), filter.details(), groupBy);
         boolean searchChoosesGroups = !selection.search().isEmpty() && !fields.containsAll(groupBy);
@@ -222,14 +244,19 @@ public final class Listings {
             for (List<String> group : groupsOf.apply(reading)) {
                 Sum sum = sums.computeIfAbsent(group, _ -> {
                     room.reserve(Sum.HEAP_BYTES + heapBytesOf(group));
-                    return new Sum(figures, stop, release);
+                    return new Sum(figures, stop, release, editions);
                 });
                 if (!searchChoosesGroups) {
                     sum.add(reading);
                 }
+                if (!groupBy.containsAll(made)) {
+                    room.reserve(BYTES_PER_GROUP + BYTES_PER_CANDIDATE + reading.key().length);
+                    namesakes.computeIfAbsent(sum, _ -> new ArrayList<>(1)).add(reading.key());
+                }
             }
             KeyListBody.requireRoom(sums.size());
         });
+        namesakes.forEach((sum, keys) -> hideWhatOverlaps(sum, keys, stop, bridge));
         if (searchChoosesGroups && !sums.isEmpty()) {
             addWholeGroups(stop, selection, groupBy, groupsOf, sums);
         }
@@ -244,6 +271,17 @@ public final class Listings {
                                 .map(group -> group.getValue().cells(group.getKey())),
                         layout.counted()),
                 new DetailsRoom(room));
+    }
+
+    private void hideWhatOverlaps(Sum sum, List<byte[]> keys, Stop stop, Bridge bridge) {
+        if (keys.size() > 1
+                && editions.overlapsOn(stop.release(), stop.release().keys(), room)
+                        .existAmong(keys)) {
+            sum.hideTotal();
+        }
+        if (keys.size() > 1 && bridge.changesOverlap(keys, room)) {
+            sum.hideChange();
+        }
     }
 
     /** Adds up all keys of the groups that a search has found. A few artists are read one by one, and many in one pass over the release. */
@@ -288,12 +326,12 @@ public final class Listings {
         }
         makeRoomForPages();
         SteadyLookUp lookUp = new SteadyLookUp(env, counters);
-        Bridge bridge = new Bridge(stop, stop.release().keys(), catalogue);
+        Bridge bridge = new Bridge(stop, stop.release().keys(), editions);
         List<byte[]> keys = listedOnAnyDay(stop, selection, filter, bridge);
         // A key that was listed only yesterday is looked up today like one that the analyst named.
         room.admitLookUp(keys.size());
         return inRuns(keys, stop, bridge).stream().flatMap(some -> {
-            RowReadings readings = new RowReadings(lookUp, room, catalogue, List.of(stop), some);
+            RowReadings readings = new RowReadings(lookUp, room, editions, List.of(stop), some);
             return readings.all().onClose(() -> room.reuse(readings.heapBytes()));
         });
     }
@@ -335,12 +373,15 @@ public final class Listings {
         Set<String> fields = Set.copyOf(shown.keyFields().get(keyIndex));
         SortedSet<byte[]> keys = new TreeSet<>(Arrays::compareUnsigned);
         Consumer<byte[]> keep = key -> {
-            if (keys.add(key)) {
+            // A row has the last day's total, which may hold a rival's track that an earlier day's did not.
+            boolean isShown = !editions.mayHide(keyIndex, shown.keys())
+                    || editions.allowsLookUp(shown.keys().decode(key), shown.keys());
+            if (isShown && keys.add(key)) {
                 room.reserve(BYTES_PER_CANDIDATE + key.length);
             }
         };
         for (Span span : stop.spans()) {
-            if (bridge.carries(keyIndex) && span.end().parameters().indexOfKey(fields) < 0) {
+            if (bridge.carries(keyIndex) && !span.end().publishes(fields)) {
                 listedAt(span.end(), new Selection(bridge.itemFieldsOf(keyIndex), selection.filters(), ""))
                         .flatMap(part -> bridge.wholesOf(part, keyIndex))
                         .filter(key -> filter.matches(key, 0, key.length, catalogue))
@@ -398,8 +439,8 @@ public final class Listings {
                 .addTo(layout(stop, filter, extras).table(summary(stop.release()), readings), forDetails);
     }
 
-    private static RowLayout layout(Stop stop, KeyFilter filter, Set<Extra> extras) {
-        return new RowLayout(stop.release(), Set.of(filter.keyIndex()), extras, List.of(stop));
+    private RowLayout layout(Stop stop, KeyFilter filter, Set<Extra> extras) {
+        return new RowLayout(stop.release(), Set.of(filter.keyIndex()), extras, List.of(stop), editions);
     }
 
     private static Map<String, String> summary(Release release) {

@@ -4,12 +4,14 @@ import hushcount.env.Environment;
 import hushcount.formats.Minutes;
 import hushcount.server.catalogue.Catalogue;
 import hushcount.server.counter.query.CounterReader;
+import hushcount.server.read.edition.Editions;
 import hushcount.server.read.figure.SteadyLookUp;
 import hushcount.server.read.keys.Group;
 import hushcount.server.read.keys.KeyCompletion;
 import hushcount.server.read.keys.KeyList;
 import hushcount.server.read.keys.KeyListBody;
 import hushcount.server.read.keys.Naming;
+import hushcount.server.read.keys.SharedEvents;
 import hushcount.server.read.lookup.Movers;
 import hushcount.server.read.lookup.Readings;
 import hushcount.server.read.lookup.RowReadings;
@@ -40,18 +42,20 @@ public final class LookUps {
     private final Environment env;
     private final CounterReader counters;
     private final RecentLookUps recent;
+    private final Editions editions;
     private final Catalogue catalogue;
     private final Details details;
     private final Room room;
 
-    public LookUps(Environment env, CounterReader counters, Catalogue catalogue, Room room) {
-        this(env, counters, new RecentLookUps(0), catalogue, room);
+    public LookUps(Environment env, CounterReader counters, Editions editions, Room room) {
+        this(env, counters, new RecentLookUps(0), editions, room);
     }
 
-    LookUps(Environment env, CounterReader counters, RecentLookUps recent, Catalogue catalogue, Room room) {
+    LookUps(Environment env, CounterReader counters, RecentLookUps recent, Editions editions, Room room) {
         this.recent = recent;
         this.room = room;
-        this.catalogue = catalogue;
+        this.editions = editions;
+        catalogue = editions.present();
         details = new Details(catalogue);
         this.env = env;
         this.counters = counters;
@@ -87,7 +91,7 @@ public final class LookUps {
         KeyList keys = body.keysOf(release, completionAt(List.of(stop)), room);
         RowReadings readings = read(List.of(stop), keys.encoded());
         RowLayout layout = readings.layout();
-        Sum sum = readings.sumOfAll(layout.figures(), 0).hiddenIf(keys.overlaps());
+        Sum sum = readings.sumOfAll(layout.figures(), 0, keys.sharedByAll().daysOf(0));
         Map<String, Object> summary = new LinkedHashMap<>();
         summary.put("minute", Minutes.format(release.minute()));
         summary.put("sum", sum.members());
@@ -98,7 +102,7 @@ public final class LookUps {
                         : new Table(
                                 summary,
                                 Sum.columns(layout.figures(), groupBy),
-                                keys.groups().stream().map(group -> sums(readings, layout.figures(), 0, group)),
+                                new Stretch(List.of(stop), keys, readings).sumsAtOnlyStop(layout.figures()),
                                 layout.counted()));
     }
 
@@ -115,7 +119,8 @@ public final class LookUps {
         timeline.requireRoomFor(body.size());
         List<String> groupBy = body.groupBy();
         if (groupBy == null) {
-            RowReadings readings = stretch(timeline, timeline.stops(), body).readings;
+            RowReadings readings = read(
+                    timeline.stops(), keysAt(timeline.stops(), timeline, body).encoded());
             return withDetails(readings.layout().table(Map.of(), readings.all()));
         }
         List<List<Stop>> alike = namedAlike(timeline.stops());
@@ -131,35 +136,59 @@ public final class LookUps {
                 .reduce(FigureColumns::with)
                 .map(columns -> errorParts ? columns.withErrorParts() : columns)
                 .orElseThrow();
+        Counted counted = layouts.stream().anyMatch(layout -> layout.counted() == Counted.LISTENERS)
+                ? Counted.LISTENERS
+                : Counted.EVENTS;
         return withDetails(new Table(
                 Map.of(),
                 Stream.concat(Stream.of(RowLayout.MINUTE), Sum.columns(figures, groupBy).stream())
                         .toList(),
                 stretches.stream()
-                        .map(stretch -> stretch.sums(figures))
+                        .map(stretch -> stretch.sums(figures, counted))
                         .reduce(Stream::concat)
                         .orElseThrow(),
-                layouts.stream().allMatch(layout -> layout.counted() == Counted.LISTENERS)
-                        ? Counted.LISTENERS
-                        : Counted.EVENTS));
+                counted));
     }
 
     /** Some stops in a row, at which the same keys are read. */
-    private record Stretch(List<Stop> stops, List<Group> groups, RowReadings readings) {
-        Stream<@Nullable Object[]> sums(FigureColumns figures) {
+    private record Stretch(List<Stop> stops, List<Group> groups, SharedEvents shared, RowReadings readings) {
+        Stretch(List<Stop> stops, KeyList keys, RowReadings readings) {
+            this(stops, keys.groups(), keys.sharedInGroups(), readings);
+        }
+
+        /** In a series of listeners, a stretch of events has no figures. */
+        Stream<@Nullable Object[]> sums(FigureColumns figures, Counted unit) {
+            boolean hasUnit = readings.layout().counted() == unit;
             return IntStream.range(0, stops.size() * groups.size()).mapToObj(row -> {
                 int stop = row / groups.size();
                 return Table.inFront(
-                        stops.get(stop).release().minute(),
-                        LookUps.sums(readings, figures, stop, groups.get(row % groups.size())));
+                        stops.get(stop).release().minute(), sum(stop, row % groups.size(), figures, hasUnit));
             });
+        }
+
+        Stream<@Nullable Object[]> sumsAtOnlyStop(FigureColumns figures) {
+            return IntStream.range(0, groups.size()).mapToObj(group -> sum(0, group, figures, true));
+        }
+
+        private @Nullable Object[] sum(int stop, int group, FigureColumns figures, boolean hasUnit) {
+            Sum sum = readings.sum(figures, stop, groups.get(group)::keys, shared.daysOf(group));
+            if (!hasUnit) {
+                sum.hideTotal();
+                sum.hideChange();
+            }
+            return sum.cells(groups.get(group).labels());
         }
     }
 
     private Stretch stretch(Timeline timeline, List<Stop> stops, KeyListBody body) {
+        KeyList keys = keysAt(stops, timeline, body);
+        return new Stretch(stops, keys, read(stops, keys.encoded()));
+    }
+
+    private KeyList keysAt(List<Stop> stops, Timeline timeline, KeyListBody body) {
         KeyList keys = body.keysOf(stops.getFirst().release(), completionAt(stops), room);
         timeline.requireRoomFor(keys.encoded().size());
-        return new Stretch(stops, keys.groups(), read(stops, keys.encoded()));
+        return keys;
     }
 
     /** Cuts the stops where a rollup that has a column's name begins or ends. */
@@ -179,17 +208,20 @@ public final class LookUps {
 
     /** Which keys or groups had more or fewer events in a period than in an earlier one of the same length. */
     public Table movers(Period earlier, Period period, KeyListBody body) {
-        Movers movers = new Movers(earlier, period);
-        KeyList keys = body.keysOf(period.end(), KeyCompletion.ofChanges(movers.stops(), catalogue), room);
+        Movers movers = new Movers(earlier, period, editions);
+        KeyList keys = body.keysOf(period.end(), KeyCompletion.ofChanges(movers.stops(), editions), room);
         room.reserve((long) Math.max(keys.encoded().size(), keys.groups().size()) * Movers.HEAP_BYTES_PER_ROW);
         Readings readings =
                 new Readings(lookUp(keys.encoded().size()), room, movers.stops(), period.end(), keys.encoded(), false);
+        readings.requireNoGuess(editions);
         return withDetails(movers.rank(readings, keys, body.groupBy()));
     }
 
     /** The keys are in the encoding of the first stop's day. */
     private RowReadings read(List<Stop> stops, List<byte[]> keys) {
-        return new RowReadings(lookUp(keys.size()), room, catalogue, stops, keys);
+        RowReadings readings = new RowReadings(lookUp(keys.size()), room, editions, stops, keys);
+        readings.requireNoGuess();
+        return readings;
     }
 
     /** Any wait lies within the look-up, so that its deadline rounds the wait and the work together. */
@@ -200,26 +232,25 @@ public final class LookUps {
     }
 
     private KeyCompletion completionAt(List<Stop> stops) {
-        return KeyCompletion.ofTotals(stops, catalogue);
+        return KeyCompletion.ofTotals(stops, editions);
     }
 
     private boolean asksForSum(List<Stop> stops, Map<String, String> key) {
         KeyCompletion completion = completionAt(stops);
         KeyCompletion.Completed completed = completion.withIds(key, List.of());
-        return completed.byItems() || completion.naming().asksForSum(completed.key(), catalogue);
+        return completed.byItems()
+                || completion.naming().asksForSum(completed.key(), catalogue)
+                || completion.withTimes(completed.key(), Map.of()).size() > 1;
     }
 
     private RowReadings readKey(List<Stop> stops, Map<String, String> given) {
         KeyCompletion completion = completionAt(stops);
-        Map<String, String> key =
-                completion.withTime(completion.withIds(given, List.of()).key()).orElseThrow(completion::notWatched);
+        Map<String, String> key = completion
+                .withTimes(completion.withIds(given, List.of()).key(), Map.of())
+                .stream()
+                .findFirst()
+                .orElseThrow(completion::notWatched);
         return read(stops, List.of(stops.getFirst().release().keys().encode(key)));
-    }
-
-    private static @Nullable Object[] sums(RowReadings readings, FigureColumns figures, int stop, Group group) {
-        return readings.sum(figures, stop, group::keys)
-                .hiddenIf(group.overlaps())
-                .cells(group.labels());
     }
 
     private Table withDetails(Table table) {

@@ -3,7 +3,6 @@ package hushcount.server.read;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Tallies;
 import hushcount.server.admin.Refusal;
-import hushcount.server.catalogue.Catalogue;
 import hushcount.server.catalogue.PriceTables;
 import hushcount.server.counter.query.CounterReader;
 import hushcount.server.counter.query.KeyCounts;
@@ -11,12 +10,13 @@ import hushcount.server.counter.query.KeyFilter;
 import hushcount.server.counter.query.Page;
 import hushcount.server.counter.query.Row;
 import hushcount.server.read.chart.ChartReader;
+import hushcount.server.read.edition.Editions;
 import hushcount.server.read.figure.Reading;
+import hushcount.server.read.keys.KeyCompletion;
 import hushcount.server.read.release.DayKeys;
 import hushcount.server.read.release.Stop;
 import hushcount.server.view.Topology;
 import hushcount.server.view.View.Published;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -28,10 +28,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps every count that a reader gets within her scope, whatever was asked. Listings carry the scope to the counters or the charts, so that a
  * top is as long as if nothing else existed. A key outside the scope is refused in the same words whether or not it exists.
- *
- * @param seen the catalogue within that scope
  */
-record ScopedCounters(CounterReader all, ChartReader charts, Catalogue seen) implements CounterReader, ChartReader {
+record ScopedCounters(CounterReader all, ChartReader charts, Editions editions) implements CounterReader, ChartReader {
     @Override
     public PriceTables priceTables() {
         return all.priceTables();
@@ -40,28 +38,25 @@ record ScopedCounters(CounterReader all, ChartReader charts, Catalogue seen) imp
     @Override
     public CompletableFuture<List<KeyCounts>> lookUp(
             Topology topology, Published day, List<byte[]> keys, int[] minutes) {
-        if (!seen.scope().where().isEmpty()) {
-            DayKeys fields = new DayKeys(day.day());
-            Map<Integer, Catalogue> makers = new HashMap<>();
-            for (byte[] key : keys) {
-                int keyIndex = KeyCodec.keyIndex(key, 0);
-                // Estimates need the tallies, which no request can name.
-                if (!Tallies.isTally(keyIndex)) {
-                    require(
-                            fields.decode(key),
-                            makers.computeIfAbsent(keyIndex, _ -> seen.makerOf(fields.catalogueOf(keyIndex))));
-                }
+        DayKeys fields = new DayKeys(day.day());
+        for (byte[] key : keys) {
+            int keyIndex = KeyCodec.keyIndex(key, 0);
+            // Estimates need the tallies, which no request can name.
+            if (!Tallies.isTally(keyIndex) && editions.mayHide(keyIndex, fields)) {
+                require(fields.decode(key), fields);
             }
         }
         return all.lookUp(topology, day, keys, minutes);
     }
 
-    private void require(Map<String, String> key, Catalogue madeBy) {
-        if (!seen.allowsLookUp(key, madeBy)) {
-            throw new Refusal(
-                    404,
-                    "There is no key %s within this token's scope, %s."
-                            .formatted(new TreeMap<>(key), seen.scope().where()));
+    private void require(Map<String, String> key, DayKeys day) {
+        if (!editions.allowsLookUp(key, day)) {
+            Map<String, List<String>> where = editions.present().scope().where();
+            throw where.isEmpty()
+                    ? KeyCompletion.noRecordWith(key)
+                    : new Refusal(
+                            404,
+                            "There is no key %s within this token's scope, %s.".formatted(new TreeMap<>(key), where));
         }
     }
 
@@ -93,7 +88,6 @@ record ScopedCounters(CounterReader all, ChartReader charts, Catalogue seen) imp
     }
 
     private KeyFilter narrowed(KeyFilter filter, Published day) {
-        DayKeys keys = new DayKeys(day.day());
-        return filter.within(seen, keys.specs().get(filter.keyIndex()).fields(), keys.catalogueOf(filter.keyIndex()));
+        return editions.narrow(filter, new DayKeys(day.day()));
     }
 }

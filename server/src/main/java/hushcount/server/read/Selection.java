@@ -8,6 +8,7 @@ import hushcount.server.catalogue.Catalogue;
 import hushcount.server.counter.query.KeyFilter;
 import hushcount.server.read.keys.KeyCompletion;
 import hushcount.server.read.release.DayKeys;
+import hushcount.server.read.release.Release;
 import hushcount.server.view.View;
 import java.util.HashMap;
 import java.util.List;
@@ -33,6 +34,15 @@ public record Selection(@Nullable Set<String> key, Map<String, String> filters, 
     /** The fields of the key or rollup that it names; none if it leaves that to the filters. */
     public Set<String> fields() {
         return key == null ? Set.of() : key;
+    }
+
+    /** The key or rollup that it means on a day. */
+    public KeySpec keyOn(DayKeys day, Catalogue catalogue) {
+        return day.specs().get(in(day, catalogue).keyIndex());
+    }
+
+    public void requirePublishedAt(Release release, Catalogue catalogue) {
+        release.keys().requirePublished(in(release.keys(), catalogue).keyIndex(), new int[] {release.minute()});
     }
 
     KeyFilter in(DayKeys day, Catalogue catalogue) {

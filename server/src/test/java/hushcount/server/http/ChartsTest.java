@@ -215,7 +215,7 @@ class ChartsTest extends WithStagedNode {
             assertThat(lookUp(busy, stop, key)).isEqualTo(expected);
             node.counters.callsUntilFailure.set(Integer.MAX_VALUE);
             Token stranger = reader(Map.of("label", List.of("Another")));
-            assertThatThrownBy(() -> busy.lookUps(stranger, stop.release().minute(), Room.UNLIMITED)
+            assertThatThrownBy(() -> busy.lookUps(stranger, List.of(stop), Room.UNLIMITED)
                             .one(stop.release(), stop.period(), key))
                     .hasMessageContaining("scope");
         }
@@ -223,7 +223,7 @@ class ChartsTest extends WithStagedNode {
 
     private static byte[] lookUp(Access access, Stop stop, Map<String, String> key) throws IOException {
         ByteArrayOutputStream out = new ByteArrayOutputStream();
-        access.lookUps(READERS.getFirst(), stop.release().minute(), Room.UNLIMITED)
+        access.lookUps(READERS.getFirst(), List.of(stop), Room.UNLIMITED)
                 .one(stop.release(), stop.period(), key)
                 .writeTo(out, RowFormat.CSV);
         return out.toByteArray();

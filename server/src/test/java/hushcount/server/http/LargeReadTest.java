@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.env.Environment;
 import hushcount.privacy.Parameters;
-import hushcount.server.catalogue.Catalogue;
 import hushcount.server.read.Catalogues;
 import hushcount.server.read.Listings;
 import hushcount.server.read.LookUps;
 import hushcount.server.read.Selection;
 import hushcount.server.read.chart.ChartReader;
+import hushcount.server.read.edition.Editions;
 import hushcount.server.read.release.Cadence;
 import hushcount.server.read.release.LocalDays;
 import hushcount.server.read.release.Release;
@@ -63,7 +63,7 @@ class LargeReadTest extends WithStagedNode {
     void aRankingReservesItsRows() {
         IntStream.range(0, 300).forEach(key -> node.counters.play(1000, 0, "x".repeat(1000) + key, "US"));
 
-        Table top = new Listings(Environment.SYSTEM, node.counters, ChartReader.NONE, Catalogue.EMPTY, room)
+        Table top = new Listings(Environment.SYSTEM, node.counters, ChartReader.NONE, Editions.none(), room)
                 .top(
                         new Releases(Environment.SYSTEM, node.controller, node.controller).latest(),
                         new Selection(null, Map.of(), ""),
@@ -100,7 +100,11 @@ class LargeReadTest extends WithStagedNode {
 
     private Table lookUpHit() {
         Releases releases = new Releases(Environment.SYSTEM, node.controller, node.controller);
-        return new LookUps(Environment.SYSTEM, node.counters, new Catalogues(releases, node.catalogue).current(), room)
+        return new LookUps(
+                        Environment.SYSTEM,
+                        node.counters,
+                        new Editions(new Catalogues(releases, node.catalogue).current(), List.of()),
+                        room)
                 .one(releases.latest(), null, Map.of("track", "hit", "region", "US"));
     }
 

@@ -3,11 +3,11 @@ package hushcount.server.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.env.Environment;
-import hushcount.server.catalogue.Catalogue;
 import hushcount.server.identity.Grant;
 import hushcount.server.identity.Role;
 import hushcount.server.identity.Token;
 import hushcount.server.read.LookUps;
+import hushcount.server.read.edition.Editions;
 import hushcount.server.read.keys.KeyListBody;
 import hushcount.server.read.release.Period;
 import hushcount.server.read.release.Release;
@@ -60,7 +60,7 @@ class RateLimitTest extends WithStagedNode {
         Timeline timeline = Timeline.stepping(release.view(), release.minute() - 5, release.minute(), 1, room);
         KeyListBody two = KeyListBody.parse(
                 "{\"keys\":[{\"track\":\"a\"},{\"track\":\"b\"}]}".getBytes(StandardCharsets.UTF_8), List.of());
-        LookUps lookUps = new LookUps(Environment.SYSTEM, node.counters, Catalogue.EMPTY, room);
+        LookUps lookUps = new LookUps(Environment.SYSTEM, node.counters, Editions.none(), room);
 
         lookUps.one(release, hour, Map.of("track", "a"));
         lookUps.series(timeline, Map.of("track", "a"));

@@ -186,13 +186,16 @@ class ScopeTest extends WithStagedNode {
     }
 
     @Test
-    void aRollupsRowIsShownOnlyIfAllItsTracksAreInTheScope() throws Exception {
+    void aRowThatTheEventsNamedIsHiddenFromALabelAndItsOwnTracksStandIn() throws Exception {
         addRivals();
 
-        assertThat(column("harbour", "/v1/top?key=artist", "artist")).containsExactly("Ada");
-        assertThat(column("harbour", "/v1/top?key=album", "album")).containsExactly("High Tide", "Low Tide");
-        assertThat(column("harbour", "/v1/top?key=region", "region")).isEmpty();
-        assertThat(get("harbour", "/v1/counts?artist=Bo").refusal()).startsWith("404 There is no key {artist=Bo}");
+        for (String rollup : List.of("artist", "album", "region")) {
+            assertThat(column("harbour", "/v1/top?key=" + rollup, rollup)).isEmpty();
+        }
+        node.post("operator", "/v1/catalogue", "text/csv", OWN);
+        assertThat(get("harbour", "/v1/counts?artist=Bo").json().required("count"))
+                .as("once the rival's track is withdrawn")
+                .isEqualTo(get("harbour", "/v1/counts?track=guest").json().required("count"));
         assertThat(get("harbour", "/v1/counts?artist=Bo&region=US").json().required("count"))
                 .isEqualTo(get("harbour", "/v1/counts?track=guest&region=US")
                         .json()
@@ -224,6 +227,22 @@ class ScopeTest extends WithStagedNode {
         assertThat(get("single", "/v1/counts?artist=Ada&region=US").status()).isEqualTo(200);
         assertThat(get("albums", "/v1/counts?album=Secret+Album").status())
                 .isEqualTo(get("albums", "/v1/counts?album=Absent+Album").status());
+    }
+
+    @Test
+    void aGuessAtAnUnreleasedNameThatEventsCarryReadsLikeAWrongGuess() throws Exception {
+        addRivals();
+        node.counters.play(9000, 3, "Bootleg");
+
+        assertThat(get("analyst", "/v1/counts?album=Secret+Album").refusal())
+                .startsWith("404")
+                .isEqualTo(get("analyst", "/v1/counts?album=Absent+Album")
+                        .refusal()
+                        .replace("Absent", "Secret"));
+        assertThat(get("analyst", "/v1/counts?album=Bootleg").status())
+                .as("a listed name")
+                .isEqualTo(200);
+        assertThat(get("planner", "/v1/counts?album=Secret+Album").status()).isEqualTo(200);
     }
 
     @Test

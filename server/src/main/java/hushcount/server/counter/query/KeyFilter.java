@@ -2,6 +2,7 @@ package hushcount.server.counter.query;
 
 import hushcount.privacy.KeyCodec;
 import hushcount.server.catalogue.Catalogue;
+import hushcount.server.catalogue.KeyJudge;
 import hushcount.server.catalogue.Scope;
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
@@ -55,7 +56,8 @@ public record KeyFilter(
     public KeyFilter within(Catalogue seen, List<String> keyFields, String maker) {
         // Most listings of most readers need no catalogue, and so go on while a node lacks its copy.
         boolean judgesKeys = !seen.scope().where().isEmpty()
-                || (!seen.scope().now().isEmpty() && !Collections.disjoint(keyFields, seen.columns()));
+                || (!seen.scope().now().isEmpty()
+                        && !Collections.disjoint(keyFields, maker.isEmpty() ? seen.columns() : Catalogue.DETAILS));
         int item = keyFields.indexOf(seen.field());
         return judgesKeys
                 ? new KeyFilter(keyIndex, fields, words, seen.id(), item, details, seen.scope(), keyFields, maker)
@@ -124,7 +126,7 @@ public record KeyFilter(
             }
         }
         Catalogue seen = named.within(scope);
-        if (!names.isEmpty() && !seen.allowsListing(byName(values), seen.makerOf(madeBy))) {
+        if (!names.isEmpty() && !new KeyJudge(seen, madeBy).allowsListing(byName(values))) {
             return false;
         }
         boolean found = words.isFoundIn(values);

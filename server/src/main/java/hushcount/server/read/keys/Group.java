@@ -15,7 +15,6 @@ public final class Group {
     private final byte[] packedLabels;
     private int[] keys = new int[1];
     private int size;
-    private boolean overlaps;
 
     Group(byte[] packedLabels) {
         this.packedLabels = packedLabels;
@@ -47,15 +46,6 @@ public final class Group {
     void add(int key) {
         keys = size < keys.length ? keys : Arrays.copyOf(keys, 2 * size);
         keys[size++] = key;
-    }
-
-    void markOverlap() {
-        overlaps = true;
-    }
-
-    /** Whether its sum would have some events twice. */
-    public boolean overlaps() {
-        return overlaps;
     }
 
     public IntStream keys() {

@@ -6,7 +6,7 @@ import hushcount.privacy.Publishing;
 import hushcount.privacy.WatchList;
 import hushcount.server.admin.Refusal;
 import hushcount.server.catalogue.Catalogue;
-import hushcount.server.read.keys.CountedKeys.CountedDay;
+import hushcount.server.read.edition.Editions;
 import hushcount.server.read.release.Release;
 import hushcount.server.read.release.Stop;
 import java.util.HashMap;
@@ -16,8 +16,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.stream.Stream;
 
 /**
  * Fills in the parts of a rollup's key that the catalogue knows, so that analysts need not: the id that goes with a name, and a
@@ -28,45 +26,52 @@ public final class KeyCompletion {
     /** In place of a time of release. */
     private static final String RELEASE = "release";
 
-    private static final int MOST_NAMED_CHOICES = 10;
-
-    /** With {@code byItems}, some day's rollup did not count the key, so it stands for the present catalogue's items */
+    /** With {@code byItems}, some day's rollup misses the key, so it stands for the present catalogue's items. */
     public record Completed(Map<String, String> key, boolean byItems) {}
 
     private final Release last;
     private final Naming naming;
     private final Catalogue catalogue;
-    private final CountedKeys everyDay;
+    private final Editions editions;
+
+    /** The latest first, as are the next. */
+    private final List<Release> everyDay;
 
     /** The days that must have counted a key. A {@link Bridge} sees to the others. */
-    private final CountedKeys unbridgedDays;
+    private final List<Release> unbridgedDays;
 
-    private KeyCompletion(List<Stop> stops, List<Release> unbridged, Naming naming, Catalogue catalogue) {
+    private KeyCompletion(List<Stop> stops, List<Release> unbridged, Naming naming, Editions editions) {
         last = stops.getLast().release();
         this.naming = naming;
-        this.catalogue = catalogue;
-        everyDay = new CountedKeys(
-                Stream.concat(Stop.daysOf(stops).stream(), Stream.of(last)).toList(), catalogue);
-        unbridgedDays = new CountedKeys(unbridged, catalogue);
+        this.editions = editions;
+        catalogue = editions.present();
+        everyDay = Release.lastOfEachDay(Stop.daysOf(stops));
+        unbridgedDays = Release.lastOfEachDay(unbridged);
     }
 
     /** For rows that have totals, and perhaps changes beside them. */
-    public static KeyCompletion ofTotals(List<Stop> stops, Catalogue catalogue) {
+    public static KeyCompletion ofTotals(List<Stop> stops, Editions editions) {
         return new KeyCompletion(
-                stops, stops.stream().map(Stop::release).toList(), Naming.ofTotals(stops, catalogue), catalogue);
+                stops,
+                stops.stream().map(Stop::release).toList(),
+                Naming.ofTotals(stops, editions.present()),
+                editions);
     }
 
-    public static KeyCompletion ofChanges(List<Stop> stops, Catalogue catalogue) {
-        return new KeyCompletion(stops, Stop.daysOf(stops), Naming.ofChanges(stops, catalogue), catalogue);
+    public static KeyCompletion ofChanges(List<Stop> stops, Editions editions) {
+        return new KeyCompletion(stops, Stop.daysOf(stops), Naming.ofChanges(stops, editions.present()), editions);
     }
 
     public Naming naming() {
         return naming;
     }
 
-    /** The present one, within the reader's scope. */
-    Catalogue catalogue() {
-        return catalogue;
+    Editions editions() {
+        return editions;
+    }
+
+    List<Release> days() {
+        return everyDay;
     }
 
     /** A value of the watch list's field as keys have it, or empty if it stands for each track's own time. */
@@ -86,76 +91,76 @@ public final class KeyCompletion {
      * @param labels names that may only label the key's groups
      */
     public Completed withIds(Map<String, String> key, List<String> labels) {
-        return rollupOf(key, labels)
-                .map(rollup -> labels.stream()
-                                .allMatch(name ->
-                                        key.containsKey(name) || rollup.fields().contains(name))
-                        ? complete(key, rollup)
-                        : new Completed(key, true))
-                .orElse(new Completed(key, false));
+        KeySpec rollup = rollupOf(key, labels).orElse(null);
+        if (rollup == null) {
+            return new Completed(key, false);
+        }
+        if (!Editions.giveDetailsTo(rollup)) {
+            return new Completed(key, dayThatMisses(key, rollup).isPresent() && hasItems(key));
+        }
+        return labels.stream()
+                        .allMatch(
+                                name -> key.containsKey(name) || rollup.fields().contains(name))
+                ? complete(key, rollup)
+                : new Completed(key, true);
     }
 
     private Optional<KeySpec> rollupOf(Map<String, String> key, List<String> labels) {
-        if (!last.parameters().needCatalogue()) {
+        if (naming.rollups().isEmpty()) {
             return Optional.empty();
         }
         Set<String> names = new HashSet<>(key.keySet());
         names.removeIf(name -> labels.contains(name)
                 && !naming.fields().contains(name)
                 && !catalogue.columns().contains(name));
-        return last.keys()
-                .namedBy(names)
-                .filter(rollup ->
-                        CountedKeys.haveDetails(rollup) && naming.rollups().contains(Set.copyOf(rollup.fields())));
+        return last.keys().namedBy(names).filter(rollup -> naming.rollups().contains(Set.copyOf(rollup.fields())));
+    }
+
+    private Optional<Release> dayThatMisses(Map<String, String> labelled, KeySpec rollup) {
+        Map<String, String> key = new HashMap<>(labelled);
+        key.keySet().retainAll(rollup.fields());
+        return editions.dayThatMisses(key, unbridgedDays);
     }
 
     private Completed complete(Map<String, String> key, KeySpec rollup) {
-        List<CountedDay> days = everyDay.daysOf(rollup);
-        Optional<Map<String, String>> whole =
-                days.stream().flatMap(day -> keyOn(day, key, rollup).stream()).findFirst();
-        Optional<CountedDay> missed =
-                whole.isEmpty() ? days.stream().findFirst() : unbridgedDays.dayThatMissed(whole.get(), rollup);
+        Set<String> fields = Set.copyOf(rollup.fields());
+        Optional<Map<String, String>> whole = everyDay.stream()
+                .filter(day -> day.keys().has(fields))
+                .flatMap(day -> onlyOne(editions.keysFor(key, rollup, day), key, rollup).stream())
+                .findFirst();
+        Optional<Release> missed = whole.isEmpty() ? Optional.of(last) : dayThatMisses(whole.get(), rollup);
         if (missed.isEmpty()) {
-            return new Completed(whole.orElse(key), false);
+            return new Completed(whole.orElseThrow(), false);
         }
         if (hasItems(key)) {
-            return new Completed(keyIn(catalogue, key, rollup).orElse(key), true);
+            return new Completed(
+                    onlyOne(editions.presentKeysFor(key, rollup), key, rollup).orElse(key), true);
         }
-        throw missed.get().catalogue().isEmpty()
-                ? catalogueGone(missed.get(), "Give all of " + rollup.fields() + ", as top shows them for that day.")
+        Release day = missed.get();
+        day.keys().requireWithinFilter(day.keys().keyIndex(fields), key);
+        throw editions.isGone(rollup, day)
+                ? catalogueGone(
+                        day,
+                        "Give all of " + rollup.fields()
+                                + ", as top shows them for that day to a token that sees ahead.")
                 : new Refusal(
                         404,
-                        "The rollup %s did not count %s on %s, since that day's catalogue lacked it. Names must match exactly."
-                                .formatted(
-                                        rollup.fields(),
-                                        CountedKeys.detailsOf(key, rollup),
-                                        missed.get().date()));
+                        "The rollup %s did not count %s on %s, as far as this token may see that day's catalogue. Names must match exactly."
+                                .formatted(rollup.fields(), Editions.detailsOf(key), dateOf(day)));
     }
 
-    /** Without the day's catalogue, only a key in full can be read. */
-    private static Optional<Map<String, String>> keyOn(CountedDay day, Map<String, String> key, KeySpec rollup) {
-        return day.catalogue().isPresent()
-                ? keyIn(day.catalogue().get(), key, rollup)
-                : Optional.of(key).filter(_ -> key.keySet().containsAll(rollup.fields()));
-    }
-
-    private static Optional<Map<String, String>> keyIn(Catalogue edition, Map<String, String> key, KeySpec rollup) {
-        List<Map<String, String>> choices = CountedKeys.rowsOf(key, rollup, edition)
-                .map(row -> valuesOf(row, rollup.rule().fromCatalogue()))
-                .distinct()
-                .limit(key.keySet().containsAll(rollup.fields()) ? 1 : MOST_NAMED_CHOICES)
-                .toList();
+    private static Optional<Map<String, String>> onlyOne(
+            List<Map<String, String>> choices, Map<String, String> given, KeySpec rollup) {
         if (choices.size() > 1) {
             throw new Refusal(
                     400,
                     "%s is more than one key of the rollup %s. Give one in full: %s."
-                            .formatted(CountedKeys.detailsOf(key, rollup), rollup.fields(), choices));
+                            .formatted(
+                                    Editions.detailsOf(given),
+                                    rollup.fields(),
+                                    choices.stream().map(Editions::detailsOf).toList()));
         }
-        return choices.stream().findFirst().map(details -> {
-            Map<String, String> whole = new HashMap<>(key);
-            whole.putAll(details);
-            return whole;
-        });
+        return choices.stream().findFirst();
     }
 
     /** Whether the present catalogue has items for a key's details, and the day a key for those items. */
@@ -169,65 +174,73 @@ public final class KeyCompletion {
                 && catalogue.itemsWith(wanted).findAny().isPresent();
     }
 
-    private static Map<String, String> valuesOf(Catalogue.Row row, List<String> columns) {
-        Map<String, String> values = new TreeMap<>();
-        columns.forEach(column -> values.put(column, row.get(column)));
-        return values;
-    }
-
-    /** A key of the watch list gets its time as the ledgers wrote it. Empty if its track has been watched on none of the days. */
-    public Optional<Map<String, String>> withTime(Map<String, String> key) {
+    /**
+     * A key of the watch list gets its time as the ledgers wrote it: one key for each watch that one of the days had of its track.
+     * Any other key stays as it is.
+     *
+     * @param details by which the track was chosen
+     */
+    public List<Map<String, String>> withTimes(Map<String, String> key, Map<String, String> details) {
         String given = key.get(WatchList.FIELD);
         if (given == null || last.parameters().fields().contains(WatchList.FIELD)) {
-            return Optional.of(key);
+            return List.of(key);
         }
         KeySpec watchList = last.keys().specs().getLast();
         if (watchList.rule().publishing() != Publishing.WATCHED) {
-            return Optional.empty();
+            return List.of();
         }
         String track = Objects.requireNonNull(
                 key.get(last.keyFields().get(last.keys().keyIndex(key.keySet())).getFirst()));
-        Optional<String> wanted = timeIn(given);
-        return everyDay.daysOf(watchList).stream()
-                .flatMap(day -> timeWatchedOn(day, track, wanted).stream())
-                .findFirst()
+        return everyDay.stream()
+                .filter(day -> day.keys().has(key.keySet()))
+                .flatMap(day -> timeWatchedOn(day, watchList, track, details, timeIn(given)).stream())
+                .distinct()
+                .sorted()
                 .map(time -> {
                     Map<String, String> whole = new HashMap<>(key);
                     whole.put(WatchList.FIELD, time);
                     return whole;
-                });
+                })
+                .toList();
     }
 
-    /** A time that is still to come is under the embargo, and so is not told. */
-    private static Optional<String> timeWatchedOn(CountedDay day, String track, Optional<String> wanted) {
-        if (day.catalogue().isEmpty()) {
+    private Optional<String> timeWatchedOn(
+            Release day, KeySpec watchList, String track, Map<String, String> details, Optional<String> wanted) {
+        if (editions.isGone(watchList, day)) {
             return Optional.of(wanted.orElseThrow(() -> catalogueGone(
                     day,
                     "Give the time of release in place of \"release\"; top %s=release shows the times."
                             .formatted(WatchList.FIELD))));
         }
-        int latest = day.end().minute();
-        int earliest = Minutes.firstOf(Minutes.day(latest)) - WatchList.MINUTES + 1;
-        return day.catalogue().get().rowsOf(track).stream()
-                .flatMapToLong(row -> WatchList.minuteOf(row.timeOfRelease()).stream())
-                .filter(minute -> minute >= earliest && minute <= latest)
-                .sorted()
-                .mapToObj(WatchList::timeOf)
+        return editions.watchesOn(day)
+                .timesOf(track, details)
                 .filter(time -> wanted.orElse(time).equals(time))
                 .findFirst();
     }
 
-    private static Refusal catalogueGone(CountedDay day, String advice) {
+    private static Refusal catalogueGone(Release day, String advice) {
         return new Refusal(
                 400,
                 "The catalogue that %s was counted with is not on this node any more. %s"
-                        .formatted(day.date(), advice));
+                        .formatted(dateOf(day), advice));
+    }
+
+    private static String dateOf(Release day) {
+        return Minutes.formatDay(Minutes.day(day.minute()));
+    }
+
+    /** The same words whether the catalogue lacks a name or keeps it under the embargo. */
+    public static Refusal noRecordWith(Map<String, String> key) {
+        return new Refusal(
+                404,
+                "The catalogue has no released record with %s. Names must match exactly, and other names need a token that sees ahead."
+                        .formatted(Editions.detailsOf(key)));
     }
 
     public Refusal notWatched() {
         return new Refusal(
                 404,
                 "No such track has been watched on %s so far. The watch list has the releases whose time was in the catalogue by 23:00 UTC of the day before."
-                        .formatted(Minutes.formatDay(Minutes.day(last.minute()))));
+                        .formatted(dateOf(last)));
     }
 }

@@ -2,6 +2,8 @@ package hushcount.server.read.keys;
 
 import hushcount.server.admin.Refusal;
 import hushcount.server.catalogue.Catalogue;
+import hushcount.server.read.edition.Editions;
+import hushcount.server.read.edition.Overlaps;
 import hushcount.server.read.release.Release;
 import hushcount.server.read.release.Room;
 import hushcount.server.read.row.Details;
@@ -41,6 +43,7 @@ public final class KeyList {
     private final Naming naming;
     private final KeyCompletion completion;
     private final List<String> groupBy;
+    private final Set<String> noLabels;
     private final List<byte[]> encoded = new ArrayList<>();
     /** By key. */
     private final List<Collection<Group>> memberships = new ArrayList<>();
@@ -58,16 +61,17 @@ public final class KeyList {
     private final BitSet spelledOut = new BitSet();
 
     private boolean namesColumns;
-    private boolean overlaps;
+
     private boolean byItems;
     private long reserved;
 
-    KeyList(Release release, KeyCompletion completion, List<String> groupBy, Room room) {
+    KeyList(Release release, KeyCompletion completion, List<String> groupBy, Set<String> noLabels, Room room) {
         this.room = room;
         this.release = release;
         this.completion = completion;
-        catalogue = completion.catalogue();
+        catalogue = completion.editions().present();
         this.groupBy = groupBy;
+        this.noLabels = noLabels;
         details = new Details(catalogue);
         naming = completion.naming();
     }
@@ -81,15 +85,39 @@ public final class KeyList {
         return groups;
     }
 
-    /** Whether the sum of all keys would have some events twice. */
-    public boolean overlaps() {
-        return overlaps;
+    /** For one sum, that of all keys. */
+    public SharedEvents sharedByAll() {
+        return new SharedEvents(completion.days(), day -> {
+            BitSet sums = new BitSet();
+            sums.set(0, overlap(encoded, overlapsOn(day)));
+            return sums;
+        });
+    }
+
+    /** For the sum of each group. */
+    public SharedEvents sharedInGroups() {
+        return new SharedEvents(completion.days(), day -> {
+            Overlaps overlaps = overlapsOn(day);
+            BitSet sums = new BitSet();
+            for (int group = 0; group < groups.size(); group++) {
+                sums.set(
+                        group,
+                        overlap(groups.get(group).keys().mapToObj(encoded::get).toList(), overlaps));
+            }
+            return sums;
+        });
+    }
+
+    private boolean overlap(List<byte[]> keys, Overlaps overlaps) {
+        return keys.size() > 1 && (mayOverlap() ? overlaps.existAmong(keys) : overlaps.existWithinRollups(keys));
     }
 
     /** Whether a rollup's key shares an item with another key, which would be a plain repeat if both were read by items. */
     boolean needsItems() {
+        Bridge bridge = new Bridge(naming, release.keys(), completion.editions());
         return mayOverlap()
-                && newOverlaps().existAmong(encoded.stream(), new Bridge(naming, release.keys(), catalogue)::meet);
+                && Editions.alike(completion.days()).stream()
+                        .anyMatch(alike -> overlapsOn(alike.getFirst()).existBetweenRollups(encoded, bridge::meet));
     }
 
     /** Keys that the catalogue has no part in are added as they are given. */
@@ -97,8 +125,8 @@ public final class KeyList {
         return namesColumns && keyIndexes.size() > 1;
     }
 
-    private Overlaps newOverlaps() {
-        return new Overlaps(release.keys(), catalogue, room);
+    private Overlaps overlapsOn(Release day) {
+        return completion.editions().overlapsOn(day, release.keys(), room);
     }
 
     /** Forgets its keys. From now on, a rollup's key stands for its items if the catalogue has any. */
@@ -129,15 +157,6 @@ public final class KeyList {
         positions.clear();
         byLabels.clear();
         memberships.clear();
-        overlaps = mayOverlap()
-                ? newOverlaps().existAmong(encoded.stream())
-                : newOverlaps().shareAnItem(encoded);
-        if (overlaps) {
-            Overlaps inGroups = newOverlaps();
-            groups.stream()
-                    .filter(group -> inGroups.existAmong(group.keys().mapToObj(encoded::get)))
-                    .forEach(Group::markOverlap);
-        }
     }
 
     /** Takes a key's fields and labels. Details in place of its item stand for every item that has them. */
@@ -196,12 +215,16 @@ public final class KeyList {
 
     private void addOne(Map<String, String> given, Set<String> fields, Map<String, String> wanted) {
         Map<String, String> values = new HashMap<>(given);
-        values.keySet().removeIf(name -> groupBy.contains(name) && !fields.contains(name));
+        values.keySet()
+                .removeIf(name -> groupBy.contains(name)
+                        && !fields.contains(name)
+                        && (!noLabels.contains(name) || catalogue.columns().contains(name)));
         // An album's earlier single is not watched with it, and is left out of its sum.
-        completion
-                .withTime(values)
-                .ifPresentOrElse(
-                        whole -> addWhole(given, whole, fields, wanted), () -> KeyListBody.requireRoom(++unwatched));
+        List<Map<String, String>> wholes = completion.withTimes(values, wanted);
+        if (wholes.isEmpty()) {
+            KeyListBody.requireRoom(++unwatched);
+        }
+        wholes.forEach(whole -> addWhole(given, whole, fields, wanted));
     }
 
     /** @param values the key's fields, without the labels that {@code given} has too */
@@ -222,9 +245,11 @@ public final class KeyList {
                 .toList());
         reserve((long) BYTES_PER_MEMBERSHIP * own.size());
         KeyListBody.requireRoom(++named);
-        namesColumns |= !wanted.isEmpty() || !Collections.disjoint(values.keySet(), catalogue.columns());
-        byte[] key =
-                release.keys().encode(keyIndexes.computeIfAbsent(values.keySet(), release.keys()::keyIndex), values);
+        int keyIndex = keyIndexes.computeIfAbsent(values.keySet(), release.keys()::keyIndex);
+        namesColumns |= !wanted.isEmpty()
+                || !Collections.disjoint(values.keySet(), catalogue.columns())
+                || Editions.giveDetailsTo(release.keys().specs().get(keyIndex));
+        byte[] key = release.keys().encode(keyIndex, values);
         Integer earlier = positions.putIfAbsent(ByteBuffer.wrap(key), encoded.size());
         int position = earlier == null ? encoded.size() : earlier;
         if (earlier == null) {

@@ -1,7 +1,9 @@
 package hushcount.server.read.keys;
 
 import hushcount.formats.Json;
+import hushcount.privacy.WatchList;
 import hushcount.server.admin.Refusal;
+import hushcount.server.catalogue.Catalogue;
 import hushcount.server.read.release.Release;
 import hushcount.server.read.release.Room;
 import hushcount.wire.EventRules;
@@ -47,6 +49,8 @@ public final class KeyListBody {
 
     private Function<String, List<String>> valuesOfField = _ -> List.of();
 
+    private Set<String> noLabels = Set.of();
+
     private KeyListBody(byte[] body, List<String> optionNames) {
         this.optionNames = optionNames;
         this.body = body;
@@ -62,7 +66,14 @@ public final class KeyListBody {
 
     /** Asks for one row: the sum over the keys that a query's parameters stand for. */
     public static KeyListBody ofSum(Map<String, String> query) {
-        return parse(Json.write(Map.of(KEYS, List.of(query), "group_by", query.keySet())), List.of());
+        KeyListBody sum = parse(Json.write(Map.of(KEYS, List.of(query), "group_by", query.keySet())), List.of());
+        sum.refuseAsLabels(query.keySet());
+        return sum;
+    }
+
+    /** These names are meant to narrow a key. As mere labels, they would head the figure of all events. */
+    public void refuseAsLabels(Set<String> names) {
+        noLabels = names;
     }
 
     /** Takes the values of key fields that group_by names and keys leave out. It gives none for any other name. */
@@ -160,8 +171,20 @@ public final class KeyListBody {
         return names;
     }
 
-    public Set<String> namesOfFirstKey() {
-        return namesOfFirstKey;
+    /** The fields by which its first key is read. Those that only group_by names count if nothing but a rollup has them. */
+    public Set<String> fieldsOfFirstKey(Release day, Catalogue catalogue) {
+        Set<String> given = new HashSet<>(namesOfFirstKey);
+        given.removeIf(name -> groupNames().contains(name)
+                && !name.equals(WatchList.FIELD)
+                && !day.fields().contains(name)
+                && !Catalogue.DETAILS.contains(name));
+        Set<String> spread = new HashSet<>(given);
+        groupNames().stream().filter(day.fields()::contains).forEach(spread::add);
+        return day.keys().onlySourceOf(spread, catalogue).isPresent() ? spread : given;
+    }
+
+    private List<String> groupNames() {
+        return groupBy == null ? List.of() : groupBy;
     }
 
     public static void requireRoom(int keys) {
@@ -173,7 +196,7 @@ public final class KeyListBody {
     }
 
     public KeyList keysOf(Release release, KeyCompletion completion, Room room) {
-        KeyList keys = new KeyList(release, completion, groupBy == null ? List.of() : groupBy, room);
+        KeyList keys = new KeyList(release, completion, groupNames(), noLabels, room);
         forEachKey(keys::add);
         if (keys.needsItems()) {
             keys.restartByItems();
@@ -203,7 +226,7 @@ public final class KeyListBody {
 
     /** A key that lacks a key field which group_by names stands for itself with each of that field's values. */
     private void spread(Map<String, String> key, Consumer<Map<String, String>> action) {
-        for (String name : groupBy == null ? List.<String>of() : groupBy) {
+        for (String name : groupNames()) {
             List<String> values = key.containsKey(name) ? List.of() : valuesOfField.apply(name);
             for (String value : values) {
                 Map<String, String> narrower = new HashMap<>(key);

@@ -23,14 +23,12 @@ import java.util.stream.Stream;
  */
 public record Naming(Set<String> fields, Set<Set<String>> rollups) {
     public static Naming ofTotals(List<Stop> stops, Catalogue catalogue) {
-        return of(stops.stream().map(Stop::release).toList(), stops, catalogue);
+        return ofChanges(
+                stops.stream().map(stop -> new Stop(stop.release(), null)).toList(), catalogue);
     }
 
     public static Naming ofChanges(List<Stop> stops, Catalogue catalogue) {
-        return of(Stop.daysOf(stops), stops, catalogue);
-    }
-
-    private static Naming of(List<Release> days, List<Stop> stops, Catalogue catalogue) {
+        List<Release> days = Stop.daysOf(stops);
         Release last = days.getLast();
         Set<String> fields = new HashSet<>(last.parameters().fields());
         catalogue.columns().forEach(fields::remove);

@@ -48,7 +48,7 @@ final class BridgedChanges {
                         .toArray())
                 .toArray(int[][]::new);
         parts = new Readings(lookUp, room, List.of(stop), shown, distinct, false);
-        partsOverlap = bridge.overlap(distinct.stream(), room);
+        partsOverlap = bridge.overlap(distinct, room);
     }
 
     private int append(byte[] part) {
@@ -93,7 +93,9 @@ final class BridgedChanges {
         partsOf(chosen).forEach(part -> changes.add(parts.at(0, part)));
         if (Arrays.stream(chosen).anyMatch(key -> partsByKey[key].length == 0)
                 || changes.isEmpty()
-                || (partsOverlap && bridge.overlap(partsOf(chosen).mapToObj(distinct::get), room))) {
+                || (partsOverlap
+                        && bridge.overlap(
+                                partsOf(chosen).mapToObj(distinct::get).toList(), room))) {
             changes.addUnknown();
         }
         return changes;

@@ -4,11 +4,15 @@ import hushcount.formats.Minutes;
 import hushcount.formats.output.Column;
 import hushcount.privacy.Interval;
 import hushcount.server.admin.Refusal;
+import hushcount.server.read.edition.Editions;
 import hushcount.server.read.figure.FigureSum;
 import hushcount.server.read.figure.Movement;
 import hushcount.server.read.figure.Reading;
+import hushcount.server.read.keys.Group;
 import hushcount.server.read.keys.KeyList;
+import hushcount.server.read.keys.SharedEvents;
 import hushcount.server.read.release.Period;
+import hushcount.server.read.release.Release;
 import hushcount.server.read.release.Stop;
 import hushcount.server.read.row.FigureColumns;
 import hushcount.server.read.row.RowLayout;
@@ -83,11 +87,12 @@ public final class Movers {
 
     private final Period earlier;
     private final Period later;
+    private final Editions editions;
     private final int since;
     /** None if neither period's days measure delays. */
     private final List<Column> delayColumns;
 
-    public Movers(Period earlier, Period later) {
+    public Movers(Period earlier, Period later, Editions editions) {
         for (Period period : List.of(earlier, later)) {
             if (period.coverage().missingMinutes() > 0) {
                 throw new Refusal(
@@ -100,6 +105,7 @@ public final class Movers {
         }
         this.earlier = earlier;
         this.later = later;
+        this.editions = editions;
         since = later.coverage().since();
         delayColumns = delaysAsOf() >= 0 ? FigureColumns.DELAY : List.of();
     }
@@ -111,7 +117,7 @@ public final class Movers {
     /** Those that moved come first, and the larger movements first among them and among the rest. */
     public Table rank(Readings readings, KeyList keys, @Nullable List<String> groupBy) {
         List<String> labels = groupBy != null ? groupBy : fieldsOf(readings);
-        List<Column> watchColumns = readings.layout().figures().hasWatch() ? Watches.COLUMNS : List.of();
+        List<Column> watchColumns = readings.layout(editions).figures().hasWatch() ? Watches.COLUMNS : List.of();
         List<Mover> movers = groupBy != null ? ofGroups(readings, keys) : ofKeys(readings, keys, labels);
         double cut = largestPValueOfAMover(
                 movers.stream().mapToDouble(Mover::pValue).sorted().toArray());
@@ -130,12 +136,12 @@ public final class Movers {
                                         ? 1
                                         : -Math.abs(mover.movement.size())))
                         .map(mover -> cells(mover, mover.pValue <= cut)),
-                readings.layout().counted());
+                readings.layout(editions).counted());
     }
 
     private List<Mover> ofKeys(Readings readings, KeyList keys, List<String> fields) {
         double correlation = correlation(readings);
-        boolean watched = readings.layout().figures().hasWatch();
+        boolean watched = readings.layout(editions).figures().hasWatch();
         return IntStream.range(0, readings.keys())
                 .mapToObj(key -> mover(
                         () -> valuesOf(keys.encoded().get(key), fields),
@@ -147,12 +153,15 @@ public final class Movers {
 
     private List<Mover> ofGroups(Readings readings, KeyList keys) {
         double correlation = correlation(readings);
-        boolean watched = readings.layout().figures().hasWatch();
-        return keys.groups().stream()
-                .map(group -> {
+        boolean watched = readings.layout(editions).figures().hasWatch();
+        SharedEvents shared = keys.sharedInGroups();
+        List<Release> days = Stop.daysOf(stops());
+        return IntStream.range(0, keys.groups().size())
+                .mapToObj(position -> {
+                    Group group = keys.groups().get(position);
                     Sums sums = new Sums(readings, group.keys());
                     Watches watches = watched ? watchesOf(keys, group.keys()) : null;
-                    return group.overlaps()
+                    return days.stream().anyMatch(shared.daysOf(position))
                             ? new Mover(group::labels, null, sums.delayed, 1, watches)
                             : mover(group::labels, sums, correlation, watches);
                 })
@@ -163,8 +172,8 @@ public final class Movers {
         return positions
                 .mapToObj(keys.encoded()::get)
                 .map(key -> new Watches(
-                        WatchCoverage.of(key, later.end(), new Stop(earlier)),
-                        WatchCoverage.of(key, later.end(), new Stop(later))))
+                        WatchCoverage.of(key, later.end(), new Stop(earlier), editions),
+                        WatchCoverage.of(key, later.end(), new Stop(later), editions)))
                 .reduce(Watches::with)
                 .orElseThrow();
     }

@@ -3,12 +3,14 @@ package hushcount.server.read.lookup;
 import hushcount.formats.Minutes;
 import hushcount.privacy.KeyCodec;
 import hushcount.server.admin.Refusal;
+import hushcount.server.read.edition.Editions;
 import hushcount.server.read.figure.DayLookUp;
 import hushcount.server.read.figure.DelayMarks;
 import hushcount.server.read.figure.Piece;
 import hushcount.server.read.figure.Reading;
 import hushcount.server.read.figure.SteadyLookUp;
 import hushcount.server.read.figure.StopFigures;
+import hushcount.server.read.keys.KeyCompletion;
 import hushcount.server.read.release.Release;
 import hushcount.server.read.release.Room;
 import hushcount.server.read.release.Span;
@@ -22,7 +24,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Named keys at some stops. They are read in {@link Piece}s, and only their figures are kept. Stops and keys are given by their positions. */
 public final class Readings {
@@ -148,15 +152,27 @@ public final class Readings {
                 : keys.stream().map(key -> KeyCodec.keyIndex(key, 0)).collect(Collectors.toSet());
     }
 
-    RowLayout layout() {
-        return layoutAt(stops.stream().map(StopFigures::stop).toList());
+    RowLayout layout(Editions editions) {
+        return layoutAt(editions, stops.stream().map(StopFigures::stop).toList());
     }
 
-    RowLayout layoutAt(List<Stop> answered) {
+    RowLayout layoutAt(Editions editions, List<Stop> answered) {
         Set<Extra> extras = answered.getFirst().period() != null
                 ? EnumSet.allOf(Extra.class)
                 : EnumSet.of(Extra.MINUTE, Extra.LISTED);
-        return new RowLayout(shown, keyIndexes(), extras, answered);
+        return new RowLayout(shown, keyIndexes(), extras, answered, editions);
+    }
+
+    /** Refuses keys that the reader has named, if their figures could confirm a guess at an unreleased name. */
+    public void requireNoGuess(Editions editions) {
+        for (int key = 0; key < keys.size(); key++) {
+            int position = key;
+            BooleanSupplier listed = () -> IntStream.range(0, stops.size())
+                    .anyMatch(stop -> at(stop, position).listed());
+            if (editions.isGuess(keys.get(key), shown.keys(), listed)) {
+                throw KeyCompletion.noRecordWith(shown.keys().decode(keys.get(key)));
+            }
+        }
     }
 
     Reading at(int stop, int key) {

@@ -1,11 +1,12 @@
 package hushcount.server.read.lookup;
 
-import hushcount.server.catalogue.Catalogue;
+import hushcount.server.read.edition.Editions;
 import hushcount.server.read.figure.Reading;
 import hushcount.server.read.figure.SteadyLookUp;
 import hushcount.server.read.keys.Bridge;
 import hushcount.server.read.release.Release;
 import hushcount.server.read.release.Room;
+import hushcount.server.read.release.Span;
 import hushcount.server.read.release.Stop;
 import hushcount.server.read.row.FigureColumns;
 import hushcount.server.read.row.RowLayout;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -24,18 +26,20 @@ import java.util.stream.Stream;
  */
 public final class RowReadings {
     private final List<Stop> stops;
+    private final Editions editions;
     private final Readings own;
     private final Map<Integer, BridgedChanges> bridged = new HashMap<>();
 
     /** The keys are in the encoding of the first stop's day. */
-    public RowReadings(SteadyLookUp lookUp, Room room, Catalogue catalogue, List<Stop> stops, List<byte[]> keys) {
+    public RowReadings(SteadyLookUp lookUp, Room room, Editions editions, List<Stop> stops, List<byte[]> keys) {
         this.stops = stops;
+        this.editions = editions;
         Release shown = stops.getFirst().release();
         List<Stop> direct = new ArrayList<>(stops);
         for (int position = 0; position < stops.size(); position++) {
             Stop stop = stops.get(position);
-            if (stop.spans().size() > 1) {
-                Bridge bridge = new Bridge(stop, shown.keys(), catalogue);
+            if (stop.period() != null) {
+                Bridge bridge = new Bridge(stop, shown.keys(), editions);
                 if (keys.stream().anyMatch(bridge::carries)) {
                     room.admitLookUp(Math.toIntExact(keys.stream()
                             .filter(bridge::carries)
@@ -57,7 +61,12 @@ public final class RowReadings {
     }
 
     public RowLayout layout() {
-        return own.layoutAt(stops);
+        return own.layoutAt(editions, stops);
+    }
+
+    /** See {@link Readings#requireNoGuess}. */
+    public void requireNoGuess() {
+        own.requireNoGuess(editions);
     }
 
     /** Each stop's in turn. */
@@ -66,16 +75,23 @@ public final class RowReadings {
         return IntStream.range(0, stops.size() * keys).mapToObj(row -> at(row / keys, row % keys));
     }
 
-    public Sum sumOfAll(FigureColumns figures, int stop) {
-        return sum(figures, stop, () -> IntStream.range(0, own.keys()));
+    public Sum sumOfAll(FigureColumns figures, int stop, Predicate<Release> lacksSum) {
+        return sum(figures, stop, () -> IntStream.range(0, own.keys()), lacksSum);
     }
 
-    public Sum sum(FigureColumns figures, int stop, Supplier<IntStream> keys) {
-        Sum sum = new Sum(figures, stops.get(stop), stops.getFirst().release());
+    /** A figure is null if it needs the keys' own values of a day that {@code lacksSum} holds for. */
+    public Sum sum(FigureColumns figures, int stop, Supplier<IntStream> keys, Predicate<Release> lacksSum) {
+        Stop read = stops.get(stop);
+        Sum sum = new Sum(figures, read, stops.getFirst().release(), editions);
         keys.get().forEach(key -> sum.add(own.at(stop, key)));
+        if (lacksSum.test(read.release())) {
+            sum.hideTotal();
+        }
         BridgedChanges changes = bridged.get(stop);
         if (changes != null) {
             sum.replace(changes.of(keys.get()));
+        } else if (read.spans().stream().map(Span::end).anyMatch(lacksSum)) {
+            sum.hideChange();
         }
         return sum;
     }

@@ -35,12 +35,12 @@ public record Cadence(int amount, Unit unit) {
                 };
     }
 
-    int leastMinutes() {
+    public int leastMinutes() {
         return (int) leastMinutes(amount, unit);
     }
 
     /** The first minute of the first period of a series that starts at this one. */
-    int startOf(int minute, LocalDays days) {
+    public int startOf(int minute, LocalDays days) {
         if (dividesDay()) {
             int start = minute;
             while (!beginsPeriod(start, days)) {

@@ -14,19 +14,19 @@ public enum Counted {
     public static final String HEADER = "Hushcount-Counts";
 
     /** Listeners only if that holds on every day that is read. The key indexes are those of {@code shown}. */
-    public static Counted by(Release shown, Set<Integer> keyIndexes, List<Release> days) {
+    public static Counted by(DayKeys shown, Set<Integer> keyIndexes, List<Release> days) {
         List<Set<String>> keys = keyIndexes.stream()
-                .map(index -> Set.copyOf(shown.keyFields().get(index)))
+                .map(index -> Set.copyOf(shown.specs().get(index).fields()))
                 .toList();
         return days.stream().allMatch(day -> keys.stream().allMatch(key -> countsListeners(day.parameters(), key)))
                 ? LISTENERS
                 : EVENTS;
     }
 
-    /** A day that lacks the rollup gives a sum of tracks, which may have a listener several times. */
+    /** A day that lacks the rollup adds nothing, since tracks never stand in for listeners. */
     private static boolean countsListeners(Parameters day, Set<String> key) {
         int index = day.indexOfKey(key);
-        return index >= 0 && day.capsOf(index).perKey() == 1;
+        return index < 0 || day.capsOf(index).perKey() == 1;
     }
 
     public String word() {

@@ -3,6 +3,7 @@ package hushcount.server.read.release;
 import hushcount.formats.Minutes;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.KeySpec;
+import hushcount.privacy.RollupRule;
 import hushcount.server.admin.Refusal;
 import hushcount.server.catalogue.Catalogue;
 import hushcount.server.view.Day;
@@ -10,6 +11,7 @@ import java.util.AbstractList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -27,9 +29,12 @@ public record DayKeys(Day day) {
 
     /** The id of the catalogue that made a rollup's keys; empty if their fields came from the events. */
     public String catalogueOf(int keyIndex) {
-        return specs().get(keyIndex).rule().fromCatalogue().isEmpty()
-                ? ""
-                : Objects.requireNonNullElse(day.plan().catalogue(), "");
+        return specs().get(keyIndex).rule().fromCatalogue().isEmpty() ? "" : catalogue();
+    }
+
+    /** The id of the catalogue that the day was counted with; empty if its keys needed none. */
+    public String catalogue() {
+        return Objects.requireNonNullElse(day.plan().catalogue(), "");
     }
 
     public boolean has(Set<String> fields) {
@@ -57,6 +62,14 @@ public record DayKeys(Day day) {
                                 && spec.fields().containsAll(names)
                                 && withoutIds(spec.fields()).equals(withoutIds(names)))
                         .findFirst();
+    }
+
+    /** The rollup that these names mean, unless a key of the catalogue's items could stand in for it. */
+    public Optional<KeySpec> onlySourceOf(Set<String> names, Catalogue catalogue) {
+        Set<String> ofItems = new HashSet<>(names);
+        Catalogue.DETAILS.forEach(ofItems::remove);
+        boolean hasDetails = ofItems.size() < names.size();
+        return hasDetails && ofItems.add(catalogue.field()) && has(ofItems) ? Optional.empty() : namedBy(names);
     }
 
     private static Set<String> withoutIds(Collection<String> fields) {
@@ -90,6 +103,11 @@ public record DayKeys(Day day) {
                                         step == Minutes.PER_DAY ? "days" : "hours"));
             }
         }
+    }
+
+    public boolean isWithinFilter(Map<String, String> key) {
+        RollupRule rule = specs().get(keyIndex(key.keySet())).rule();
+        return key.entrySet().stream().allMatch(field -> rule.allows(field.getKey(), field.getValue()));
     }
 
     public void requireWithinFilter(int keyIndex, Map<String, String> values) {

@@ -7,6 +7,7 @@ import hushcount.server.view.View.Unreadable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
@@ -119,6 +120,27 @@ public final class Period {
         // Clamped, so that two very long lengths cannot overflow.
         return published(end().view(), Math.max(0, last) - length + 1, last, length)
                 .orElseThrow(() -> new Refusal(404, "No minute of the earlier period is published."));
+    }
+
+    /**
+     * Without the last minutes of abandoned days, which the hourly or daily rollup with these fields never published. It stays as it
+     * is if the rollup could not answer for it anyway, and is empty if nothing is left.
+     */
+    Optional<Period> asPublishedBy(Set<String> fields) {
+        List<Span> kept = spans.stream()
+                .flatMap(span -> span.asPublishedBy(fields).stream())
+                .toList();
+        if (kept.equals(spans) || !kept.stream().allMatch(span -> span.liesBetweenReleasesOf(fields))) {
+            return Optional.of(this);
+        }
+        return kept.isEmpty() ? Optional.empty() : Optional.of(new Period(kept, length));
+    }
+
+    /** The same, if that leaves its end in place. */
+    public Period readBy(Set<String> fields) {
+        return asPublishedBy(fields)
+                .filter(cut -> cut.end().minute() == end().minute())
+                .orElse(this);
     }
 
     /** In minutes, as it was asked for. */

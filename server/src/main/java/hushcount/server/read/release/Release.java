@@ -7,9 +7,13 @@ import hushcount.privacy.Parameters;
 import hushcount.server.view.Topology;
 import hushcount.server.view.View;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 
 /** A published minute, with what it takes to read it. */
 public record Release(View view, View.Published day, int minute) {
@@ -19,6 +23,14 @@ public record Release(View view, View.Published day, int minute) {
                 .map(newest -> new Release(
                         view, newest, Math.min(latest, newest.proof().minute())))
                 .filter(release -> release.minute() >= release.firstOfDay());
+    }
+
+    /** The last of these releases on each of their days, the latest day first. */
+    public static List<Release> lastOfEachDay(List<Release> releases) {
+        Map<Integer, Release> byDay = new TreeMap<>(Comparator.reverseOrder());
+        releases.forEach(release -> byDay.merge(
+                Minutes.day(release.minute), release, BinaryOperator.maxBy(Comparator.comparingInt(Release::minute))));
+        return List.copyOf(byDay.values());
     }
 
     /** The most minutes after its own in which its day counts an event. */
@@ -66,18 +78,20 @@ public record Release(View view, View.Published day, int minute) {
     /**
      * The newest release, up to this one, of the hourly or daily rollup with these fields. It is this one for any other key, and if the
      * rollup has had none.
-     *
-     * @param length of the period that is to end there, or 0. One that the rollup cannot cover also stays at this release.
      */
-    public Release newestOf(Set<String> fields, int length) {
+    public Release newestOf(Set<String> fields) {
         int step = keys().namedBy(fields).map(KeySpec::minutesPerRelease).orElse(1);
         int newest = minute - (minute + 1) % step;
         return newest < minute
-                        && length % step == 0
                         && view.standing(newest) instanceof View.Published earlier
                         && new DayKeys(earlier.day()).namedBy(fields).isPresent()
                 ? new Release(view, earlier, newest)
                 : this;
+    }
+
+    /** Whether its day has a key or rollup of these fields, and that has a value in this minute. */
+    public boolean publishes(Set<String> fields) {
+        return keys().has(fields) && keys().specs().get(keys().keyIndex(fields)).isPublishedAt(minute);
     }
 
     public DayKeys keys() {

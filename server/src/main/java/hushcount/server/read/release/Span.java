@@ -1,6 +1,11 @@
 package hushcount.server.read.release;
 
 import hushcount.formats.Minutes;
+import hushcount.privacy.KeySpec;
+import hushcount.server.view.View;
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +21,25 @@ public record Span(@Nullable Integer since, Release end) {
 
     int length() {
         return end.minute() - firstMinute() + 1;
+    }
+
+    /** On a day that was abandoned, it ends with the last release of the rollup with these fields. Empty if it holds none. */
+    Optional<Span> asPublishedBy(Set<String> fields) {
+        int last = end.minute() - (end.minute() + 1) % stepOf(fields);
+        if (last == end.minute() || end.view().standing(end.minute() + 1) != View.Unreadable.ABANDONED) {
+            return Optional.of(this);
+        }
+        return last < firstMinute()
+                ? Optional.empty()
+                : Optional.of(new Span(since, new Release(end.view(), end.day(), last)));
+    }
+
+    boolean liesBetweenReleasesOf(Set<String> fields) {
+        return Arrays.stream(minutes()).allMatch(minute -> (minute + 1) % stepOf(fields) == 0);
+    }
+
+    private int stepOf(Set<String> fields) {
+        return end.keys().namedBy(fields).map(KeySpec::minutesPerRelease).orElse(1);
     }
 
     /** How many of its minutes lie from the first to the last, both included. */

@@ -8,7 +8,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** The releases at which a series has rows. Its view must be one from {@link Releases#viewFor} its last minute. */
 public final class Timeline {
@@ -90,6 +92,17 @@ public final class Timeline {
         }
     }
 
+    /** With each period as the key or rollup with these fields published it. */
+    public Timeline readBy(Set<String> fields) {
+        Release first = stops.getFirst().release();
+        List<Stop> published = stops.stream()
+                .flatMap(stop -> stop.period() == null
+                        ? Stream.of(stop)
+                        : stop.period().asPublishedBy(fields).map(Stop::new).stream())
+                .toList();
+        return new Timeline(first.view(), first.minute(), published, localStarts);
+    }
+
     public void requireRoomFor(int keys) {
         if (keys * stops.stream().mapToLong(stop -> stop.spans().size()).sum() > Room.MOST_KEYS) {
             throw new Refusal(
@@ -105,10 +118,6 @@ public final class Timeline {
     /** When the period that holds this minute starts, in local time. */
     public String localStartOf(int minute) {
         return localStarts.floorEntry(minute).getValue();
-    }
-
-    public int lastMinute() {
-        return stops.getLast().release().minute();
     }
 
     public List<Stop> stops() {

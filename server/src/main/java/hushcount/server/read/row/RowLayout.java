@@ -4,6 +4,7 @@ import hushcount.formats.output.Column;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.adaptive.KnownKeys;
+import hushcount.server.read.edition.Editions;
 import hushcount.server.read.figure.Reading;
 import hushcount.server.read.release.Counted;
 import hushcount.server.read.release.Release;
@@ -67,11 +68,11 @@ public final class RowLayout {
      * @param keyIndexes the keys and rollups of {@code shown} that rows may have
      * @param stops those at which rows are read
      */
-    public RowLayout(Release shown, Set<Integer> keyIndexes, Set<Extra> extras, List<Stop> stops) {
+    public RowLayout(Release shown, Set<Integer> keyIndexes, Set<Extra> extras, List<Stop> stops, Editions editions) {
         List<Release> days = Stop.daysOf(stops);
 
         Parameters parameters = shown.parameters();
-        counted = Counted.by(shown, keyIndexes, days);
+        counted = Counted.by(shown.keys(), keyIndexes, days);
         minuteColumn = add(extras.contains(Extra.MINUTE), List.of(MINUTE));
         fieldColumns = new int[parameters.keys().size()][];
         keyIndexes.stream()
@@ -86,18 +87,18 @@ public final class RowLayout {
                 extras.contains(Extra.CHANGE),
                 days.stream().anyMatch(day -> day.parameters().versions().measuresDelays()),
                 keyIndexes.stream().anyMatch(index -> WatchCoverage.isWatchList(shown, index)));
-        watchOf = figures.hasWatch() ? watchAt(stops, shown) : null;
+        watchOf = figures.hasWatch() ? watchAt(stops, shown, editions) : null;
         firstFigureColumn = add(true, figures.columns());
         listedColumn = add(extras.contains(Extra.LISTED), List.of(LISTED));
         unconfirmedColumn =
                 add(days.stream().map(Release::parameters).anyMatch(KnownKeys::marksUnconfirmed), List.of(UNCONFIRMED));
     }
 
-    private static Function<Reading, WatchCoverage> watchAt(List<Stop> stops, Release shown) {
+    private static Function<Reading, WatchCoverage> watchAt(List<Stop> stops, Release shown, Editions editions) {
         Map<Integer, Stop> byMinute = new HashMap<>();
         stops.forEach(stop -> byMinute.put(stop.release().minute(), stop));
-        return reading ->
-                WatchCoverage.of(reading.key(), shown, Objects.requireNonNull(byMinute.get(reading.minute())));
+        return reading -> WatchCoverage.of(
+                reading.key(), shown, Objects.requireNonNull(byMinute.get(reading.minute())), editions);
     }
 
     /** The position of the first, or -1 if they are not wanted. */

@@ -1,6 +1,7 @@
 package hushcount.server.read.row;
 
 import hushcount.formats.output.Column;
+import hushcount.server.read.edition.Editions;
 import hushcount.server.read.figure.Changes;
 import hushcount.server.read.figure.Figure;
 import hushcount.server.read.figure.FigureSum;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A row that adds up distinct keys. It leaves out those without a count. It has no change if a key lacks one, and no
- * figures if it leaves out all or if its keys overlap.
+ * figures if it leaves out all.
  */
 public final class Sum {
     /** With its place in a map. */
@@ -24,14 +25,16 @@ public final class Sum {
     private final FigureColumns figures;
     private final Stop stop;
     private final Release shown;
+    private final Editions editions;
     private final FigureSum totals = new FigureSum();
     private Changes changes;
     private boolean hasKeys;
-    private boolean overlaps;
+    private boolean hidesTotal;
     private WatchCoverage watch = WatchCoverage.NONE;
 
     /** The keys are in the encoding of the day of {@code shown}. */
-    public Sum(FigureColumns figures, Stop stop, Release shown) {
+    public Sum(FigureColumns figures, Stop stop, Release shown, Editions editions) {
+        this.editions = editions;
         this.shown = shown;
         this.figures = figures;
         this.stop = stop;
@@ -42,7 +45,7 @@ public final class Sum {
         totals.add(reading.total());
         changes.add(reading);
         if (figures.hasWatch()) {
-            WatchCoverage own = WatchCoverage.of(reading.key(), shown, stop);
+            WatchCoverage own = WatchCoverage.of(reading.key(), shown, stop, editions);
             watch = hasKeys ? watch.with(own) : own;
         }
         hasKeys = true;
@@ -52,9 +55,12 @@ public final class Sum {
         changes = readApart;
     }
 
-    public Sum hiddenIf(boolean keysOverlap) {
-        overlaps = keysOverlap;
-        return this;
+    public void hideTotal() {
+        hidesTotal = true;
+    }
+
+    public void hideChange() {
+        changes.addUnknown();
     }
 
     /** What it is ranked by: its keys' rises if it has a period, or else its count. */
@@ -74,12 +80,12 @@ public final class Sum {
         @Nullable
         Object[] cells =
                 labels.toArray(new Object[labels.size() + figures.columns().size() + 1]);
-        boolean isHidden = overlaps || (hasKeys && totals.figures() == 0);
+        boolean isHidden = hasKeys && totals.figures() == 0;
         Figure change = isHidden ? null : changes.figure();
         figures.put(
                 cells,
                 labels.size(),
-                isHidden ? null : totals.total(totals.figures()),
+                isHidden || hidesTotal ? null : totals.total(totals.figures()),
                 change,
                 changes.delayed(),
                 stop.coverage());

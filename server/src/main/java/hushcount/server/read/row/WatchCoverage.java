@@ -1,10 +1,13 @@
 package hushcount.server.read.row;
 
+import hushcount.formats.Minutes;
 import hushcount.formats.output.Column;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Publishing;
 import hushcount.privacy.WatchList;
+import hushcount.server.read.edition.Editions;
 import hushcount.server.read.release.Release;
+import hushcount.server.read.release.Span;
 import hushcount.server.read.release.Stop;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * columns it would pass for the figure of a later release, and a later period for one in which nobody listened.
  *
  * @param countedUntil the last minute whose events are in the row; null if no watch has begun
- * @param minutes those of the row's period, or of its day so far, that lie in the watch; null for a key of another rollup
+ * @param minutes those of the row's period, or of its day so far, that lie in the watch, on the days whose catalogue had it;
+ *     null for a key of another rollup
  */
 public record WatchCoverage(
         @Nullable Integer countedUntil, @Nullable Long minutes) {
@@ -31,19 +35,25 @@ public record WatchCoverage(
     }
 
     /** The key is in the encoding of the day of {@code shown}. */
-    public static WatchCoverage of(byte[] key, Release shown, Stop stop) {
+    public static WatchCoverage of(byte[] key, Release shown, Stop stop, Editions editions) {
         if (!isWatchList(shown, KeyCodec.keyIndex(key, 0))) {
             return NONE;
         }
+        List<String> values = KeyCodec.decode(key);
         // Once a day's catalogue is gone, a look-up may name any time at all.
-        long released = WatchList.minuteOf(KeyCodec.decode(key).getLast()).orElse(Long.MAX_VALUE);
+        long released = WatchList.minuteOf(values.getLast()).orElse(Long.MAX_VALUE);
         int first = Math.clamp(released, 0, stop.release().minute() + 1);
         int last = Math.min(first + WatchList.MINUTES - 1, stop.release().minute());
-        return new WatchCoverage(
-                last < first ? null : last,
-                stop.spans().stream()
-                        .mapToLong(span -> span.minutesWithin(first, last))
-                        .sum());
+        long minutes = 0;
+        for (Span span : stop.spans().reversed()) {
+            int within = span.minutesWithin(first, last);
+            if (within == 0 || editions.watchesOn(span.end()).include(values.getFirst(), values.getLast())) {
+                minutes += within;
+            } else if (minutes == 0) {
+                last = Minutes.firstOf(Minutes.day(span.end().minute())) - 1;
+            }
+        }
+        return new WatchCoverage(last < first ? null : last, minutes);
     }
 
     /** That of a sum: the latest end and the longest time among its keys. */

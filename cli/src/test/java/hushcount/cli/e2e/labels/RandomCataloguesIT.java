@@ -1,0 +1,112 @@
+package hushcount.cli.e2e.labels;
+
+import hushcount.cli.api.Api;
+import hushcount.cli.e2e.labels.RandomCatalogue.Entry;
+import hushcount.server.identity.Role;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * While the catalogue and the rollups change at random from day to day, each figure is that of the events or is null for a reason,
+ * and each token gets all that is its own and nothing else. {@code -Dseeds=50} runs more histories.
+ */
+class RandomCataloguesIT {
+    private static final Instant FIRST_DAY = LabelService.at("06T00:00");
+    private static final int DAYS = 5;
+    private static final int CHANGES_A_DAY = 5;
+    private static final int QUESTIONS_A_DAY = 15;
+
+    private final List<List<Entry>> stored = new ArrayList<>();
+    private final Map<Instant, Truth.Day> days = new TreeMap<>();
+    private final List<Truth.Plays> plays = new ArrayList<>();
+    private Random random;
+
+    static IntStream seeds() {
+        return IntStream.range(0, Integer.getInteger("seeds", 2));
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void everyAnswerIsTrueAndWithinItsScope(int seed, @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path work)
+            throws IOException {
+        random = new Random(seed);
+        String mainKey = seed % 2 == 0 ? "key = [\"track\", \"region\"]\n" : "key = [\"region\", \"track\"]\n";
+        RandomCatalogue catalogue = new RandomCatalogue(random);
+        try (LabelService service = new LabelService(work, mainKey + LabelService.BY_TRACK)) {
+            List<RandomReads> readers = List.of(
+                    reader(service.api(Role.OPERATOR), "", true),
+                    reader(service.api(Role.ANALYST), "", false),
+                    reader(service.scopedTo("label=Harbour"), "Harbour", true),
+                    reader(service.scopedTo("label=Rival"), "Rival", true));
+            plan(FIRST_DAY, service, mainKey, catalogue);
+            for (int day = 0; day < DAYS; day++) {
+                playAt(hourOf(day, 5), service);
+                IntStream.range(0, CHANGES_A_DAY).forEach(_ -> catalogue.change());
+                plan(hourOf(day + 1, 0), service, mainKey, catalogue);
+                playAt(hourOf(day, 20), service);
+                service.advanceTo(hourOf(day, 21));
+                for (int question = 0; question < QUESTIONS_A_DAY; question++) {
+                    Truth.Period period = periodUpTo(day);
+                    readers.forEach(reader -> reader.check(period));
+                }
+            }
+        } catch (AssertionError wrong) {
+            throw new AssertionError("With the days " + days + ": " + wrong.getMessage(), wrong);
+        }
+    }
+
+    private RandomReads reader(Api api, String label, boolean seesAhead) {
+        return new RandomReads(random, api, new Truth(label, seesAhead, stored, days, plays));
+    }
+
+    private void plan(Instant day, LabelService service, String mainKey, RandomCatalogue catalogue) throws IOException {
+        StringBuilder settings = new StringBuilder(mainKey + LabelService.BY_TRACK);
+        Set<Set<String>> rollups = new HashSet<>();
+        for (List<String> fields : RandomReads.KEYS) {
+            if (random.nextInt(6) > 0) {
+                settings.append(LabelService.fromCatalogue(fields.toArray(String[]::new)));
+                rollups.add(Set.copyOf(fields));
+            }
+        }
+        service.apply(settings.toString());
+        service.store(catalogue.csv());
+        stored.add(catalogue.edition());
+        days.put(day, new Truth.Day(catalogue.edition(), rollups));
+    }
+
+    private void playAt(Instant time, LabelService service) {
+        service.advanceTo(time);
+        for (String track : RandomCatalogue.TRACKS) {
+            for (String region : List.of("US", "DE")) {
+                int listeners = random.nextInt(10, 60);
+                service.send(listeners, region, "play", track);
+                plays.add(new Truth.Plays(time, track, region, listeners));
+            }
+        }
+    }
+
+    private Truth.Period periodUpTo(int today) {
+        int last = random.nextBoolean() ? today : random.nextInt(today + 1);
+        return new Truth.Period(
+                hourOf(random.nextInt(last + 1), random.nextBoolean() ? 0 : 12),
+                hourOf(last, 21).minusSeconds(60));
+    }
+
+    private static Instant hourOf(int day, int hour) {
+        return FIRST_DAY.plus(Duration.ofDays(day).plusHours(hour));
+    }
+}

@@ -1,0 +1,83 @@
+package hushcount.cli.e2e.labels;
+
+import static hushcount.cli.e2e.labels.LabelService.BY_TRACK;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hushcount.fixtures.KnownBug;
+import hushcount.server.identity.Role;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Watches that a second record, a late catalogue or midnight cuts in two. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class WatchesIT {
+    private static final String WATCHED = "first_plays_since=release&";
+    private static final String IN_TIME = """
+            track,album,released
+            twice,Plain,2026-03-06T05:00Z
+            twice,Deluxe,2026-03-07T05:00Z
+            night,Night,2026-03-06T23:00Z
+            """;
+
+    private LabelService service;
+
+    @BeforeAll
+    void listen(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path work) throws IOException {
+        service = new LabelService(work, BY_TRACK);
+        service.store(IN_TIME);
+        service.advanceTo("06T05:10");
+        service.play(500, "twice");
+        service.store(IN_TIME + "late,Late,2026-03-06T23:00Z\n");
+        for (String time : List.of("06T23:10", "07T00:10")) {
+            service.advanceTo(time);
+            service.play(100, "late");
+            Map<String, Object> ofOneFan = Map.of(
+                    "event_id", time, "user", "fan", "track", "night", "region", "US", "time", LabelService.at(time));
+            service.api(Role.INGEST).query("/v1/events", List.of(ofOneFan)).require();
+        }
+        service.advanceTo("07T05:10");
+        service.play(50, "twice");
+        service.advanceTo("07T08:00");
+    }
+
+    @AfterAll
+    void stop() {
+        service.close();
+    }
+
+    @Test
+    void aPeriodHasEachDaysWatchOfATrack() {
+        for (String subject : List.of("album=Plain", "track=twice")) {
+            assertThat(service.read("change", "series?from=2026-03-06&per=1d&" + WATCHED + subject))
+                    .containsExactly("500", "50");
+            assertThat(service.read("change", "counts?since=2026-03-06&" + WATCHED + subject))
+                    .containsExactly("550");
+        }
+    }
+
+    @Test
+    void onlyTheDaysWhoseCatalogueHadTheReleaseHaveWatchedMinutes() {
+        assertThat(service.read("watched_minutes", "counts?since=12h&" + WATCHED + "track=late"))
+                .containsExactly("68");
+        assertThat(service.read("watched_minutes", "series?from=2026-03-06&per=1d&" + WATCHED + "track=late"))
+                .containsExactly("0", "68");
+        assertThat(service.read("watched_minutes", "counts?since=12h&" + WATCHED + "track=night"))
+                .containsExactly("128");
+    }
+
+    @Test
+    @KnownBug(ids = "A235", shownBy = "one listener on both sides of midnight")
+    void aWatchCountsAListenerOnce() {
+        assertThat(service.read("change", "counts?since=12h&" + WATCHED + "track=night"))
+                .as("one listener on both sides of midnight")
+                .containsExactly("1");
+    }
+}

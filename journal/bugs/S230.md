@@ -1,0 +1,13 @@
+# S230: a label's token read a rival's plays
+
+**Found by** a model that tested 4.0.0's answers on a real cluster, and had not written them.
+
+**How it showed.** After a track moved to a rival, the row `label=Harbour` gave Harbour's token 877 plays for its own 100. So did a shared artist's row in a rollup by the events' own `artist`, once the rival's track was withdrawn.
+
+**Cause.** A key's own `label` decided, even if an old edition of the catalogue had given it. And the present catalogue vouched for a row whose tracks no catalogue knows.
+
+**Fix.** `KeyJudge` checks each track that the day's edition counted in a key against that track's latest records. A row that the events named is hidden from a scope that needs the catalogue. In a look-up, the label's own tracks stand in for a hidden row. See [the design](../editions.md).
+
+**Cost.** A label that loses one track loses its rollup's row on the days that counted the track. It gets the noisier sum of its tracks there, or 413 if it has over 250,000. Labels no longer get rows of rollups by the events' artist or album.
+
+**Test.** `RandomCataloguesIT`, and `ScopeTest.aRowThatTheEventsNamedIsHiddenFromALabelAndItsOwnTracksStandIn`.

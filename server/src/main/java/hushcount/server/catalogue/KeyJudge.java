@@ -1,0 +1,140 @@
+package hushcount.server.catalogue;
+
+import hushcount.server.catalogue.Catalogue.Row;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * Decides which of one day's keys a reader may see. A key shows names and it adds up events, and both must be hers to see.
+ *
+ * <p>The day's edition of the catalogue tells which items a key such as an album's adds up. The present one tells whose they are
+ * and when they come out. If the events themselves named the album, nothing tells which tracks they were of.
+ */
+public final class KeyJudge {
+    private final Catalogue seen;
+    private final Catalogue present;
+    private final Scope scope;
+    private final boolean fromCatalogue;
+    private final Optional<Catalogue> edition;
+
+    /** Those of the scope's names that the catalogue can give. */
+    private final List<String> scopedColumns;
+
+    /**
+     * @param seen the present catalogue, within the reader's scope
+     * @param madeBy the id of the edition that made the keys; empty if their fields came from the events
+     */
+    public KeyJudge(Catalogue seen, String madeBy) {
+        this.seen = seen;
+        present = seen.within(Scope.ALL);
+        scope = seen.scope();
+        fromCatalogue = !madeBy.isEmpty();
+        edition = fromCatalogue ? present.edition(madeBy) : Optional.empty();
+        scopedColumns =
+                Catalogue.DETAILS.stream().filter(scope.where()::containsKey).toList();
+    }
+
+    /** The one that made the keys, without a scope. Empty if none did, or if it is gone. */
+    public Optional<Catalogue> edition() {
+        return edition;
+    }
+
+    /** Whether an answer may have the key's row unasked. */
+    public boolean allowsListing(Map<String, String> key) {
+        return scope.allowsFieldsOf(key) && showsNames(key) && showsEvents(key);
+    }
+
+    /** Whether the reader may learn of the key's artist, album and the like. */
+    public boolean showsNames(Map<String, String> key) {
+        Map<String, String> details = detailsOf(key);
+        if (details.isEmpty() || (scope.now().isEmpty() && scopedColumns.isEmpty())) {
+            return true;
+        }
+        boolean hasShownRecord = !fromCatalogue
+                || edition.map(counted -> counted.rowsWith(key, details).anyMatch(row -> isStillShown(row, details)))
+                        .orElseGet(() -> seen.hasRowWith(key, details));
+        return hasShownRecord && !isEmbargoed(key, details);
+    }
+
+    /** Whether all events that the key adds up lie within the scope. */
+    public boolean showsEvents(Map<String, String> key) {
+        if (!scope.allowsFieldsOf(key)) {
+            return false;
+        }
+        if (scopedColumns.isEmpty()) {
+            return true;
+        }
+        Map<String, String> details = detailsOf(key);
+        boolean namesItsOwner = key.keySet().containsAll(scopedColumns);
+        if (!fromCatalogue || details.isEmpty()) {
+            return namesItsOwner || (key.containsKey(present.field()) && seen.hasRowWith(key, details));
+        }
+        return edition.filter(counted -> {
+                    // A label may have a million tracks, and only those whose records have changed can have left it.
+                    Stream<Row> inDoubt = namesItsOwner && !key.containsKey(counted.field())
+                            ? counted.replacedRowsWith(details, present)
+                            : counted.rowsWith(key, details);
+                    return inDoubt.allMatch(row -> isStillCovered(row.item(), details));
+                })
+                .isPresent();
+    }
+
+    private Map<String, String> detailsOf(Map<String, String> key) {
+        Map<String, String> details = new HashMap<>(key);
+        details.keySet().retainAll(fromCatalogue ? Catalogue.DETAILS : present.columns());
+        return details;
+    }
+
+    /** An item's records with the key's details decide, or all of them if it has lost those details. */
+    private boolean isStillCovered(String item, Map<String, String> details) {
+        List<Row> latest = present.latestRowsOf(item);
+        List<Row> unchanged = having(details, latest);
+        return (unchanged.isEmpty() ? latest : unchanged).stream().anyMatch(row -> scope.covers(row, present.field()));
+    }
+
+    /**
+     * A record that was corrected or dropped keeps its own label and date, since its track's other records may be a rival's, or
+     * those of a single that is out. The correction may have put the release off too, so the likeliest successors must be out.
+     */
+    private boolean isStillShown(Row counted, Map<String, String> details) {
+        List<Row> latest = present.latestRowsOf(counted.item());
+        List<Row> unchanged = having(details, latest);
+        return unchanged.isEmpty()
+                ? scope.shows(counted, present.field())
+                        && mostLike(counted, latest).allMatch(scope::isReleased)
+                : unchanged.stream().anyMatch(row -> scope.shows(row, present.field()));
+    }
+
+    private static Stream<Row> mostLike(Row counted, List<Row> rows) {
+        long most = rows.stream()
+                .mapToLong(row -> sharedDetails(counted, row))
+                .max()
+                .orElse(0);
+        return rows.stream().filter(row -> sharedDetails(counted, row) == most);
+    }
+
+    private static long sharedDetails(Row one, Row other) {
+        return Catalogue.DETAILS.stream()
+                .filter(column -> one.get(column).equals(other.get(column)))
+                .count();
+    }
+
+    /** Whether the present catalogue has the details, or any one of them, in unreleased records only. */
+    private boolean isEmbargoed(Map<String, String> key, Map<String, String> details) {
+        if (scope.now().isEmpty() || present.rowsWith(key, details).anyMatch(scope::isReleased)) {
+            return false;
+        }
+        return present.hasRowWith(key, details)
+                || details.entrySet().stream()
+                        .map(detail -> Map.of(detail.getKey(), detail.getValue()))
+                        .anyMatch(one -> present.hasRowWith(Map.of(), one)
+                                && present.rowsWith(Map.of(), one).noneMatch(scope::isReleased));
+    }
+
+    private static List<Row> having(Map<String, String> details, List<Row> rows) {
+        return rows.stream().filter(row -> row.has(details)).toList();
+    }
+}
