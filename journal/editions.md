@@ -14,3 +14,5 @@
 A label's row would need a check of all its tracks. Only those whose records changed can have left it, and the file's indexes have those at the end of each value's run, so only they are read.
 
 **The test.** `RandomCataloguesIT` changes the catalogue and the rollups at random for five days on a real node, and reads every route with four tokens in three zones. Its oracle knows only the plays and the records. It allows either the rollup's figure or the tracks' sum, so it would not notice tracks standing in without need. It has no ids, watches or hourly rollups; `CorrectionsIT`, `WatchesIT` and `SlowRollupsIT` have examples of those.
+
+On 4.0.0 it failed with each of eight seeds: for a duet, a rival's plays, a forbidden name, a refusal, or the order of the key.

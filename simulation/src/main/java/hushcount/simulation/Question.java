@@ -2,6 +2,7 @@ package hushcount.simulation;
 
 import hushcount.formats.Json;
 import hushcount.formats.output.RowFormat;
+import hushcount.server.catalogue.Catalogue;
 import hushcount.server.counter.query.CounterReader;
 import hushcount.server.read.Listings;
 import hushcount.server.read.LookUps;
@@ -68,7 +69,7 @@ record Question(Kind kind, int minute, int keyIndex, String track, String region
         int first = Math.max(release.firstOfDay(), release.view().schedule().firstMinute());
         Period period = Period.ofLength(PERIOD_MINUTES, release);
         Listings listings = new Listings(
-                api.env(), counters, api.charts().reader(counters, Editions.none()), Editions.none(), Room.UNLIMITED);
+                api.env(), counters, api.charts().reader(counters, Catalogue.EMPTY), Editions.none(), Room.UNLIMITED);
         return switch (kind) {
             case LOOK_UP -> new LookUps(api.env(), counters, Editions.none(), Room.UNLIMITED).one(release, period, key);
             case CATALOGUE ->

@@ -16,6 +16,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -33,6 +34,9 @@ import tools.jackson.databind.JsonNode;
 class CatalogueRollupsIT {
     private static final int FANS = 120;
 
+    /** Refusals are only sampled. Beside so many counted events, no sample makes the day unlike that of the kept shares. */
+    private static final int OTHER_LISTENERS = 4000;
+
     private static final String SETTINGS = """
             privacy.epsilon = 1e7
             caps = { points = 3, per_key = 1 }
@@ -40,8 +44,8 @@ class CatalogueRollupsIT {
             rollups = [
               { key = ["track"], share = 0.1 },
               { key = ["artist", "region"], from_catalogue = true, share = 0.1, points = 100, per_key = 8 },
-              { key = ["artist"], from_catalogue = true, publish = "daily", share = 0.1, points = 100, per_key = 4, kept_under = { points = 100, per_key = 4, events = 840 }, kept = [{ count = 500, share = 0.8, stddev = 0.04 }] },
-              { key = ["label"], from_catalogue = true, publish = "daily", share = 0.1, points = 100, per_key = 8, kept_under = { points = 100, per_key = 8, events = 1700 }, kept = [{ count = 500, share = 0.8, stddev = 0.04 }] },
+              { key = ["artist"], from_catalogue = true, publish = "daily", share = 0.1, points = 100, per_key = 4, kept_under = { points = 100, per_key = 4, events = 4840 }, kept = [{ count = 500, share = 0.8, stddev = 0.04 }] },
+              { key = ["label"], from_catalogue = true, publish = "daily", share = 0.1, points = 100, per_key = 8, kept_under = { points = 100, per_key = 8, events = 9700 }, kept = [{ count = 500, share = 0.8, stddev = 0.04 }] },
               { key = ["album"], from_catalogue = true, where = { type = "save" }, publish = "hourly", share = 0.1, points = 9, per_key = 3 },
             ]
             """;
@@ -79,6 +83,22 @@ class CatalogueRollupsIT {
                         .ok()
                         .strip());
         playAt("06T05:00", "06T05:00");
+        Object others = IntStream.range(0, OTHER_LISTENERS)
+                .mapToObj(other -> Map.of(
+                        "event_id",
+                        "1",
+                        "user",
+                        "other" + other,
+                        "track",
+                        "other",
+                        "region",
+                        "US",
+                        "type",
+                        "play",
+                        "time",
+                        at("06T05:00")))
+                .toList();
+        cluster.api(Role.INGEST).query("/v1/events", others).require();
         advanceTo("07T04:00");
         store(Files.writeString(
                 work.resolve("newer.csv"),

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import hushcount.formats.Json;
 import hushcount.formats.Minutes;
 import hushcount.privacy.WatchList;
+import hushcount.server.store.LruCache;
 import hushcount.server.view.StoredCatalogue;
 import hushcount.server.view.View;
 import java.nio.ByteBuffer;
@@ -44,7 +45,13 @@ public final class Catalogue {
     public static final Map<String, String> NAME_COLUMNS = Map.of("artist_id", "artist", "album_id", "album");
 
     public static final Catalogue EMPTY = new Catalogue(
-            "", ByteBuffer.allocate(0)::slice, new Summary("", List.of(), 0, null), 0, 0, new RecentRows(1));
+            "",
+            ByteBuffer.allocate(0)::slice,
+            new Summary("", List.of(), 0, null),
+            0,
+            0,
+            new RecentRows(1),
+            KeyJudge.newMemory());
 
     static final int VERSION = 3;
     static final int VERSION_WITHOUT_HISTORY = 2;
@@ -128,8 +135,17 @@ public final class Catalogue {
     private final Catalogue whole;
 
     private final RecentRows recent;
+    private final LruCache<KeyJudge.Question, Boolean> judged;
 
-    private Catalogue(String id, Bytes file, Summary summary, int firstIndex, int storedDetails, RecentRows recent) {
+    private Catalogue(
+            String id,
+            Bytes file,
+            Summary summary,
+            int firstIndex,
+            int storedDetails,
+            RecentRows recent,
+            LruCache<KeyJudge.Question, Boolean> judged) {
+        this.judged = judged;
         this.recent = recent;
         this.storedDetails = storedDetails;
         edition = new History.Edition(id, summary.rows, summary.columns);
@@ -145,6 +161,7 @@ public final class Catalogue {
 
     private Catalogue(Catalogue source, int editionNumber, History.Edition edition, Scope scope, RecentRows recent) {
         this.recent = recent;
+        judged = source.judged;
         file = source.file;
         summary = source.summary;
         firstIndex = source.firstIndex;
@@ -158,7 +175,7 @@ public final class Catalogue {
 
     /** The same catalogue without a scope, for another request. It shares the remembered rows, but reads its own blocks of this file. */
     public Catalogue reopened(CheckedFile content) {
-        return new Catalogue(id(), content.reader(), summary, firstIndex, storedDetails, recent);
+        return new Catalogue(id(), content.reader(), summary, firstIndex, storedDetails, recent, judged);
     }
 
     /** The same catalogue, as if it had only the rows that the scope shows. */
@@ -187,6 +204,10 @@ public final class Catalogue {
 
     public Scope scope() {
         return scope;
+    }
+
+    LruCache<KeyJudge.Question, Boolean> judged() {
+        return judged;
     }
 
     /** The view's catalogue, which may be {@link #EMPTY}, unless this node has no copy of it yet. */
@@ -221,7 +242,8 @@ public final class Catalogue {
                 summary,
                 Math.toIntExact(end - json.length - summary.indexBytes()),
                 version == 1 ? DETAILS_OF_VERSION_1 : DETAILS.size(),
-                new RecentRows(rememberedItems));
+                new RecentRows(rememberedItems),
+                KeyJudge.newMemory());
     }
 
     /** By which another node finds the same catalogue. */

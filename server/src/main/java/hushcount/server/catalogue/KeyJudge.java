@@ -1,6 +1,7 @@
 package hushcount.server.catalogue;
 
 import hushcount.server.catalogue.Catalogue.Row;
+import hushcount.server.store.LruCache;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +15,12 @@ import java.util.stream.Stream;
  * and when they come out. If the events themselves named the album, nothing tells which tracks they were of.
  */
 public final class KeyJudge {
+    private static final int MOST_KEPT_BYTES = 1 << 20;
+    private static final int BYTES_PER_ANSWER = 512;
+
+    /** Whether all items that an edition counted under some details lie within a scope. */
+    record Question(String edition, Map<String, String> details, Map<String, List<String>> where) {}
+
     private final Catalogue seen;
     private final Catalogue present;
     private final Scope scope;
@@ -37,6 +44,11 @@ public final class KeyJudge {
                 Catalogue.DETAILS.stream().filter(scope.where()::containsKey).toList();
     }
 
+    /** A label has a key in every region, and each would have its tracks read again. */
+    static LruCache<Question, Boolean> newMemory() {
+        return new LruCache<>(MOST_KEPT_BYTES);
+    }
+
     /** The one that made the keys, without a scope. Empty if none did, or if it is gone. */
     public Optional<Catalogue> edition() {
         return edition;
@@ -44,7 +56,8 @@ public final class KeyJudge {
 
     /** Whether an answer may have the key's row unasked. */
     public boolean allowsListing(Map<String, String> key) {
-        return scope.allowsFieldsOf(key) && showsNames(key) && showsEvents(key);
+        // In this order, a rival's key fails at its first track.
+        return showsEvents(key) && showsNames(key);
     }
 
     /** Whether the reader may learn of the key's artist, album and the like. */
@@ -72,14 +85,27 @@ public final class KeyJudge {
         if (!fromCatalogue || details.isEmpty()) {
             return namesItsOwner || (key.containsKey(present.field()) && seen.hasRowWith(key, details));
         }
-        return edition.filter(counted -> {
-                    // A label may have a million tracks, and only those whose records have changed can have left it.
-                    Stream<Row> inDoubt = namesItsOwner && !key.containsKey(counted.field())
-                            ? counted.replacedRowsWith(details, present)
-                            : counted.rowsWith(key, details);
-                    return inDoubt.allMatch(row -> isStillCovered(row.item(), details));
-                })
-                .isPresent();
+        Catalogue counted = edition.orElse(null);
+        if (counted == null) {
+            return false;
+        }
+        if (key.containsKey(counted.field())) {
+            return areStillCovered(counted.rowsWith(key, details), details);
+        }
+        Question question = new Question(counted.id(), details, scope.where());
+        return present.judged().get(question).orElseGet(() -> {
+            // A label may have a million tracks, and only those whose records have changed can have left it.
+            Stream<Row> inDoubt =
+                    namesItsOwner ? counted.replacedRowsWith(details, present) : counted.rowsWith(key, details);
+            long bytes = BYTES_PER_ANSWER
+                    + (long) Character.BYTES
+                            * details.values().stream().mapToInt(String::length).sum();
+            return present.judged().getOrPut(question, areStillCovered(inDoubt, details), bytes);
+        });
+    }
+
+    private boolean areStillCovered(Stream<Row> counted, Map<String, String> details) {
+        return counted.allMatch(row -> isStillCovered(row.item(), details));
     }
 
     private Map<String, String> detailsOf(Map<String, String> key) {

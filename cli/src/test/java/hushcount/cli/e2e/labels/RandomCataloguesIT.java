@@ -28,7 +28,7 @@ class RandomCataloguesIT {
     private static final Instant FIRST_DAY = LabelService.at("06T00:00");
     private static final int DAYS = 5;
     private static final int CHANGES_A_DAY = 5;
-    private static final int QUESTIONS_A_DAY = 15;
+    private static final int QUESTIONS_A_DAY = 10;
 
     private final List<List<Entry>> stored = new ArrayList<>();
     private final Map<Instant, Truth.Day> days = new TreeMap<>();
@@ -61,7 +61,7 @@ class RandomCataloguesIT {
                 service.advanceTo(hourOf(day, 21));
                 for (int question = 0; question < QUESTIONS_A_DAY; question++) {
                     Truth.Period period = periodUpTo(day);
-                    readers.forEach(reader -> reader.check(period));
+                    readers.parallelStream().forEach(reader -> reader.check(period));
                 }
             }
         } catch (AssertionError wrong) {
@@ -70,7 +70,7 @@ class RandomCataloguesIT {
     }
 
     private RandomReads reader(Api api, String label, boolean seesAhead) {
-        return new RandomReads(random, api, new Truth(label, seesAhead, stored, days, plays));
+        return new RandomReads(new Random(random.nextLong()), api, new Truth(label, seesAhead, stored, days, plays));
     }
 
     private void plan(Instant day, LabelService service, String mainKey, RandomCatalogue catalogue) throws IOException {

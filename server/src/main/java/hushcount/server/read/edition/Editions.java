@@ -12,7 +12,6 @@ import hushcount.server.read.release.DayKeys;
 import hushcount.server.read.release.Release;
 import hushcount.server.read.release.Room;
 import hushcount.server.read.release.Stop;
-import hushcount.server.store.LruCache;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -33,7 +32,6 @@ import java.util.stream.Stream;
  */
 public final class Editions {
     private static final int MOST_NAMED_CHOICES = 10;
-    private static final int MOST_KEPT_STANDINGS = 1024;
 
     /** What a key's value on one day is to the reader. */
     private enum Standing {
@@ -43,12 +41,9 @@ public final class Editions {
         HIDDEN
     }
 
-    private record JudgedKey(String madeBy, Map<String, String> key) {}
-
     private final Catalogue present;
     private final List<Release> days;
     private final Map<String, KeyJudge> judges = new ConcurrentHashMap<>();
-    private final LruCache<JudgedKey, Standing> standings = new LruCache<>(MOST_KEPT_STANDINGS);
 
     /**
      * @param present the stored catalogue, within the reader's scope
@@ -148,16 +143,12 @@ public final class Editions {
         if (madeBy.isEmpty() || detailsOf(key).isEmpty() || !present.scope().allowsFieldsOf(key)) {
             return judge.showsEvents(key) ? Standing.READABLE : Standing.HIDDEN;
         }
-        JudgedKey judged = new JudgedKey(madeBy, key);
-        return standings.get(judged).orElseGet(() -> {
-            boolean isEmpty = judge.edition()
-                    .filter(edition -> !edition.hasRowWith(key, detailsOf(key)))
-                    .isPresent();
-            return standings.getOrPut(
-                    judged,
-                    isEmpty ? Standing.EMPTY : judge.allowsListing(key) ? Standing.READABLE : Standing.HIDDEN,
-                    1);
-        });
+        if (judge.edition()
+                .filter(edition -> !edition.hasRowWith(key, detailsOf(key)))
+                .isPresent()) {
+            return Standing.EMPTY;
+        }
+        return judge.allowsListing(key) ? Standing.READABLE : Standing.HIDDEN;
     }
 
     /** Whether a day made a rollup's keys with an edition that this node does not have. */
@@ -171,10 +162,14 @@ public final class Editions {
      * Without the day's edition, only a key in full is found.
      */
     public List<Map<String, String>> keysFor(Map<String, String> given, KeySpec rollup, Release day) {
+        if (given.keySet().containsAll(rollup.fields())) {
+            Map<String, String> unlabelled = new HashMap<>(given);
+            unlabelled.keySet().retainAll(rollup.fields());
+            return standingOf(unlabelled, day.keys()) == Standing.READABLE ? List.of(given) : List.of();
+        }
         KeyJudge judge = judge(madeBy(Set.copyOf(rollup.fields()), day.keys()));
-        return judge.edition()
-                .map(edition -> keysIn(edition, given, rollup))
-                .orElseGet(() -> Stream.of(given).filter(_ -> given.keySet().containsAll(rollup.fields())))
+        return judge.edition().stream()
+                .flatMap(edition -> keysIn(edition, given, rollup))
                 .filter(key -> present.scope().allowsFieldsOf(key) && judge.showsNames(key))
                 .limit(MOST_NAMED_CHOICES)
                 .toList();
