@@ -33,7 +33,7 @@ record CheckpointRestore(BackupPlace place, Uploads uploads, Parts parts) {
             if (place instanceof BackupBucket bucket) {
                 List<Checkpoint> ofOne = ofOneHistory(day, stored.getValue(), histories);
                 boolean restored = restoreEach(bucket, ofOne, !chosen.isEmpty());
-                if (ofOne.isEmpty() || !byHand.contains(day) || (restored && hasAllOfBackupByHand(day))) {
+                if (ofOne.isEmpty() || !byHand.contains(day) || (restored && place.seemsToHold(day, contents()))) {
                     settled.add(day);
                 }
             } else if (!byHand.contains(day)) {
@@ -66,21 +66,25 @@ record CheckpointRestore(BackupPlace place, Uploads uploads, Parts parts) {
                 .toList();
     }
 
-    /** An earlier checkpoint may have a shard that the later ones lack. The cluster takes it only then. */
+    /** An earlier checkpoint may have a shard that the later ones lack. The cluster takes it only then. Returns whether one is in whole. */
     private boolean restoreEach(BackupBucket bucket, List<Checkpoint> newestFirst, boolean named) {
-        boolean restored = false;
         for (Checkpoint checkpoint : newestFirst) {
             String name = Minutes.formatDay(checkpoint.day())
                     + (checkpoint.minute() == Minutes.lastOf(checkpoint.day())
                             ? ""
                             : ", up to " + Minutes.format(checkpoint.minute()) + ",");
-            restored |= parts.attemptIfNeeded(name, () -> restore(bucket, checkpoint, named));
+            if (parts.attemptIfNeeded(name, () -> restore(bucket, checkpoint, named))
+                    && contents()
+                            .givenUpShardsOf(LocalDate.ofEpochDay(checkpoint.day()))
+                            .isEmpty()) {
+                return true;
+            }
         }
-        return restored;
+        return false;
     }
 
     private boolean restore(BackupBucket bucket, Checkpoint checkpoint, boolean named) throws IOException {
-        StoreAddress ofNodes = BackupFolder.contentsOf(uploads.api()).store();
+        StoreAddress ofNodes = contents().store();
         if (ofNodes == null || !ofNodes.namesSameFolderAs(bucket.address())) {
             throw new Failure(
                     "the nodes fetch it themselves, and their settings do not name this store. Apply settings with it as store.url, and restore again.");
@@ -101,8 +105,7 @@ record CheckpointRestore(BackupPlace place, Uploads uploads, Parts parts) {
         return true;
     }
 
-    private boolean hasAllOfBackupByHand(LocalDate day) throws IOException {
-        DayBackups.Contents contents = BackupFolder.contentsOf(uploads.api());
-        return contents.givenUpShardsOf(day).isEmpty() && place.seemsToHold(day, contents);
+    private DayBackups.Contents contents() {
+        return BackupFolder.contentsOf(uploads.api());
     }
 }

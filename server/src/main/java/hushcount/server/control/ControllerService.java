@@ -5,7 +5,6 @@ import hushcount.env.Urgency;
 import hushcount.formats.Json;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.admin.Refusal;
-import hushcount.server.admin.Status;
 import hushcount.server.admin.Trouble;
 import hushcount.server.catalogue.LocalFiles;
 import hushcount.server.control.link.RosterKeeper;
@@ -50,7 +49,6 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -82,7 +80,7 @@ public final class ControllerService implements AutoCloseable {
     private final KnownKeysDrafter drafter;
     private final LocalFiles files;
     private final OutsideWitness store;
-    private volatile UnaryOperator<Status> backupNews = UnaryOperator.identity();
+    private volatile StoreNews storeNews = StoreNews.NONE;
     private final ControllerMachine machine = new ControllerMachine(this::eraseExpiredSecrets);
     private final ViewBoard board = new ViewBoard();
     private final HeartbeatInbox heartbeats = new HeartbeatInbox();
@@ -164,17 +162,13 @@ public final class ControllerService implements AutoCloseable {
         return local != null && WORKING.contains(local.status().role());
     }
 
-    /** The settings as last ordered, if this node leads. */
-    public Optional<Settings> ledSettings() {
-        return Optional.ofNullable(replica)
-                .filter(Replica::isLeader)
-                .map(_ -> machine.state())
-                .map(state -> state.policy().settings());
+    /** Empty unless this node leads. */
+    public Optional<ControllerState> ledState() {
+        return Optional.ofNullable(replica).filter(Replica::isLeader).map(_ -> machine.state());
     }
 
-    /** Lets the leader's node, which backs the cluster up, add to each status how that goes. */
-    public void addToStatus(UnaryOperator<Status> news) {
-        backupNews = news;
+    public void heed(StoreNews news) {
+        storeNews = news;
     }
 
     /** Why this node's replica, if it has one, does not work. */
@@ -263,7 +257,7 @@ public final class ControllerService implements AutoCloseable {
 
     /** A leader that has just lost its majority must not report that all is well. */
     private CompletableFuture<byte[]> status() {
-        return asLeader(leader -> leader.readBarrier().thenCompose(_ -> ask(term -> backupNews.apply(term.status()))));
+        return asLeader(leader -> leader.readBarrier().thenCompose(_ -> ask(term -> storeNews.addTo(term.status()))));
     }
 
     private CompletableFuture<byte[]> carryOut(Order order) {
@@ -273,6 +267,15 @@ public final class ControllerService implements AutoCloseable {
                     OrderEnvelope.of(order),
                     retirement,
                     rosters.current().nodes());
+        }
+        if (order.request() instanceof AdminRequest.ApplyConfig(Settings next)) {
+            return storeNews
+                    .objectionTo(next)
+                    .thenCompose(objection -> ask(leader -> objection.isEmpty()
+                            ? carryOut(leader, order)
+                            : leader.carryOut(order.operator(), OrderEnvelope.of(order), _ -> {
+                                throw new Refusal(409, objection.get());
+                            })));
         }
         return ask(leader -> carryOut(leader, order))
                 .thenCompose(answer -> vouchesForCopies(order, answer)

@@ -190,12 +190,12 @@ public final class Services implements AutoCloseable {
                     data.resolve("store-upload"),
                     anyCell,
                     link,
-                    controller::ledSettings,
+                    controller::ledState,
                     counter,
                     backups,
                     buckets,
                     metrics));
-            controller.addToStatus(continuous::addTo);
+            controller.heed(continuous);
         } catch (IOException | RuntimeException e) {
             running.close();
             throw e;

@@ -13,11 +13,13 @@ import hushcount.formats.Minutes;
 import hushcount.server.backup.continuous.Checkpoint;
 import hushcount.server.store.Directories;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -113,6 +115,7 @@ class ObjectStoreIT {
             drill.publishUntil(MIDNIGHT.plus(ofDays(1)));
             drill.playUntil("the first day has left", _ -> archivesOfFirstDay(drill) == 0);
             apply(drill, "").failsWith("Only the object store has");
+            apply(drill, store.settings().replace("/prod", "/other")).failsWith("lacks 2026-03-05");
 
             drill.assertUnchanged();
             assertThat(archivesOfFirstDay(drill)).isPositive();
@@ -205,6 +208,37 @@ class ObjectStoreIT {
             unasked.failsWith("parts failed");
             assertThat(unasked.err()).contains(own.history(), "0123456789ab", "--history");
             operator(drill, "restore", store.url, "--history", own.history()).ok();
+        }
+    }
+
+    @Test
+    void aReplicaThatLacksAPieceOfItsNewestReleaseGivesBackTheOneBefore() throws IOException {
+        try (Drill drill = start(1, "")) {
+            drill.playMinute();
+            awaitBackup(drill);
+            Path copy = work.resolve("copy");
+            Set<String> earlier = store.names("");
+            for (String name : earlier) {
+                try (InputStream object = store.bucket.get(name)) {
+                    Files.createDirectories(copy.resolve(name).getParent());
+                    Files.copy(object, copy.resolve(name));
+                }
+            }
+            Cli.Run fromFolder = operator(drill, "restore", copy.toString());
+            fromFolder.failsWith("parts failed");
+            assertThat(fromFolder.err()).contains("2026-03-05 is not restored", "into a bucket");
+
+            drill.playMinute();
+            awaitBackup(drill);
+            loseEveryMachine(drill);
+            for (String name : earlier) {
+                store.bucket.put(name, copy.resolve(name));
+            }
+            store.bucket.delete(archiveInStore(7).orElseThrow());
+            Cli.Run restore = operator(drill, "restore", store.url);
+            restore.failsWith("parts failed");
+            assertThat(restore.err()).contains("Counter shard 7");
+            drill.assertUnchanged(START, START);
         }
     }
 

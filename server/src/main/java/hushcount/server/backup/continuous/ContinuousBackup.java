@@ -6,13 +6,17 @@ import hushcount.server.admin.Status;
 import hushcount.server.backup.Offloads;
 import hushcount.server.backup.SealedBackups;
 import hushcount.server.bucket.Bucket;
+import hushcount.server.control.StoreNews;
 import hushcount.server.control.link.ControllerLink;
+import hushcount.server.control.release.ExpiryGuard;
+import hushcount.server.control.state.ControllerState;
 import hushcount.server.counter.CounterService;
 import hushcount.server.identity.Genesis;
 import hushcount.server.peer.Peers;
 import hushcount.server.settings.Settings;
 import hushcount.server.settings.StoreAddress;
 import hushcount.server.settings.StoreSettings;
+import hushcount.server.view.Day;
 import hushcount.server.view.StoreWriter;
 import hushcount.server.view.View;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
@@ -22,6 +26,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -30,11 +35,11 @@ import org.jspecify.annotations.Nullable;
  * leads the controller also runs the {@link Chore}s, whose threads start only once the settings name a store. No verdict and no
  * release waits for any of this.
  */
-public final class ContinuousBackup implements AutoCloseable {
+public final class ContinuousBackup implements StoreNews, AutoCloseable {
     private final Environment env;
 
     private final ControllerLink controller;
-    private final Supplier<Optional<Settings>> ledSettings;
+    private final Supplier<Optional<ControllerState>> ledState;
     private final Bucket.Opener buckets;
     private final ReleaseMarks marks;
     private final FolderClaim claim;
@@ -58,7 +63,7 @@ public final class ContinuousBackup implements AutoCloseable {
             Path scratch,
             Peers peers,
             ControllerLink controller,
-            Supplier<Optional<Settings>> ledSettings,
+            Supplier<Optional<ControllerState>> ledState,
             CounterService counter,
             SealedBackups backups,
             Bucket.Opener buckets,
@@ -66,7 +71,7 @@ public final class ContinuousBackup implements AutoCloseable {
         this.env = env;
 
         this.controller = controller;
-        this.ledSettings = ledSettings;
+        this.ledState = ledState;
         this.buckets = buckets;
         marks = new ReleaseMarks(env, genesis, buckets);
         uploader = new ShardUploader(env, peers, controller, buckets, counter::store);
@@ -95,6 +100,26 @@ public final class ContinuousBackup implements AutoCloseable {
         controller.onChange(this::wake);
     }
 
+    @Override
+    public CompletableFuture<Optional<String>> objectionTo(Settings next) {
+        StoreSettings store = next.store();
+        List<Day> atStake = ledState
+                .get()
+                .map(ControllerState::schedule)
+                .filter(now -> store != null
+                        && now.store() != null
+                        && !now.store().address().equals(store.address()))
+                .stream()
+                .flatMap(now ->
+                        now.days().stream().filter(day -> day.offloaded() && day.number() >= now.firstRetainedDay()))
+                .toList();
+        return store == null || atStake.isEmpty()
+                ? CompletableFuture.completedFuture(Optional.empty())
+                : CompletableFuture.supplyAsync(
+                        () -> StoreMove.objectionTo(buckets.open(store.address()), atStake), env::spawn);
+    }
+
+    @Override
     public Status addTo(Status status) {
         View view = controller.current();
         StoreSettings store = view == null ? null : view.schedule().store();
@@ -152,9 +177,13 @@ public final class ContinuousBackup implements AutoCloseable {
         if (view == null || store == null || awaitsName(view)) {
             return Optional.empty();
         }
-        return ledSettings
-                .get()
-                .map(settings -> new Round(view, store, settings.retentionDays(), buckets.open(store.address())));
+        return ledState.get()
+                .map(state -> new Round(
+                        view,
+                        store,
+                        state.policy().settings().retentionDays(),
+                        ExpiryGuard.waits(state),
+                        buckets.open(store.address())));
     }
 
     private static boolean awaitsName(View view) {

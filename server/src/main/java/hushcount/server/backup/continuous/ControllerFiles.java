@@ -26,7 +26,8 @@ final class ControllerFiles {
     private final ControllerLink controller;
     private final Path scratch;
     private final StoreWriter thisProcess;
-    private volatile @Nullable Written written;
+    private @Nullable Written written;
+    private volatile @Nullable StoreAddress hasHadAll;
 
     private record Written(StoreAddress store, ControllerFile file, JsonNode content) {}
 
@@ -55,12 +56,12 @@ final class ControllerFiles {
                 }
             }
         }
+        hasHadAll = round.settings().address();
     }
 
     /** For any thread. */
     boolean wereWrittenTo(StoreAddress store) {
-        Written last = written;
-        return last != null && last.store().equals(store);
+        return store.equals(hasHadAll);
     }
 
     private void storeController(Round round, String usualName) throws IOException {

@@ -88,26 +88,38 @@ final class Sweeper {
         Set<String> unknown = new TreeSet<>(restorable);
         unknown.addAll(notes.keySet());
         schedule.days().forEach(day -> unknown.remove(StoredDay.nameOf(day)));
-        List<String> expired = unknown.stream()
-                .filter(name -> hasExpired(Checkpoint.dayOf(name), notes.getOrDefault(name, List.of())))
-                .toList();
-        for (String name : expired) {
-            bucket.deleteAll(StoredDay.folderOf(name));
-            bucket.deleteAll(Checkpoint.FOLDER + name);
+        List<String> staying = new ArrayList<>();
+        List<IOException> failures = new ArrayList<>();
+        for (String name : unknown) {
+            List<RetentionNote> ofDay = notes.getOrDefault(name, List.of());
+            try {
+                if (hasExpired(Checkpoint.dayOf(name), ofDay)) {
+                    erase(name, ofDay);
+                } else if (restorable.contains(name)) {
+                    staying.add(name);
+                }
+            } catch (IOException e) {
+                failures.add(e);
+            }
         }
-        // Apart, since the keys may lack the right to this.
-        for (String name : expired) {
-            bucket.deleteAllVersions(Checkpoint.FOLDER + name);
-            bucket.deleteAllVersions(StoredDay.folderOf(name));
-            delete(notes.getOrDefault(name, List.of()));
-            unknown.remove(name);
+        if (!failures.isEmpty()) {
+            throw failures.getFirst();
         }
-        return unknown.stream().filter(restorable::contains).toList();
+        return staying;
+    }
+
+    /** What leads the next round here goes last. Versions go after the objects, since the keys may lack the right to them. */
+    private void erase(String dayName, List<RetentionNote> notes) throws IOException {
+        bucket.deleteAll(StoredDay.folderOf(dayName));
+        bucket.deleteAll(Checkpoint.FOLDER + dayName);
+        bucket.deleteAllVersions(Checkpoint.FOLDER + dayName);
+        bucket.deleteAllVersions(StoredDay.folderOf(dayName));
+        delete(notes);
     }
 
     private boolean hasExpired(int day, List<RetentionNote> notes) {
         Publication published = round.view().progress().published();
-        if (published == null || day >= schedule.firstStoredDay()) {
+        if (published == null || round.expiryWaits() || day >= schedule.firstStoredDay()) {
             return false;
         }
         // The cluster's own expiry waits while the clocks are in doubt, and this must not run ahead of it.

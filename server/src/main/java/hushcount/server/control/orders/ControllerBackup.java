@@ -5,6 +5,7 @@ import hushcount.formats.Minutes;
 import hushcount.server.admin.Refusal;
 import hushcount.server.control.placement.Placements;
 import hushcount.server.control.release.Calendar;
+import hushcount.server.control.release.ExpiryGuard;
 import hushcount.server.control.release.Retention;
 import hushcount.server.control.state.ControllerState;
 import hushcount.server.control.state.ControllerState.AuditEntry;
@@ -119,7 +120,7 @@ public record ControllerBackup(
                 .merged()
                 .map(next::with)
                 .orElse(next);
-        next = withJoinSecretsRetired(withEarlierDaysInDoubt(next));
+        next = ExpiryGuard.afterRestoring(taken, withJoinSecretsRetired(withEarlierDaysInDoubt(next)), nowMillis);
         Progress claimed = state.progress().without(Progress.Hold.UNCLAIMED);
         boolean settingsReturn = !policy.settings().equals(state.policy().settings());
         boolean ranToday = state.progress().holds(Progress.Hold.UNBEGUN)

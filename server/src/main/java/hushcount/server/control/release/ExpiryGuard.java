@@ -69,7 +69,17 @@ public final class ExpiryGuard {
         return Optional.of(due ? Retention.expire(state) : state).filter(next -> next.version() != state.version());
     }
 
-    private static boolean waits(ControllerState state) {
+    /** A cluster that is created again has no lag, so only its backup's age shows the gap. */
+    public static ControllerState afterRestoring(Instant taken, ControllerState state, long nowMillis) {
+        boolean showsGap = state.progress().published() == null
+                && state.progress().testClockMillis() == 0
+                && nowMillis - taken.toEpochMilli() > LONG_GAP.toMillis();
+        return showsGap && !waits(state)
+                ? state.with(state.policy().withExpiryWait((int) AFTER_GAP.toMinutes()))
+                : state;
+    }
+
+    public static boolean waits(ControllerState state) {
         return state.policy().expiryWaitMinutes() > 0;
     }
 

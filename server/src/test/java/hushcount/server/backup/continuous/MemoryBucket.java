@@ -6,15 +6,18 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** A store's folder that can fail after some requests, and let the write that failed land later. */
 final class MemoryBucket implements Bucket {
     final NavigableMap<String, byte[]> objects = new TreeMap<>();
+    final Set<String> locked = new HashSet<>();
     private final Map<String, byte[]> delayed = new TreeMap<>();
     private int requestsLeft = Integer.MAX_VALUE;
 
@@ -76,6 +79,9 @@ final class MemoryBucket implements Bucket {
     @Override
     public void delete(String name) throws IOException {
         request();
+        if (locked.contains(name)) {
+            throw new IOException(name + " is locked");
+        }
         objects.remove(name);
     }
 

@@ -8,8 +8,11 @@ import hushcount.formats.Minutes;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.admin.DayBackups;
 import hushcount.server.control.PaperCluster;
+import hushcount.server.control.release.ExpiryGuard;
 import hushcount.server.identity.Genesis;
+import hushcount.server.view.Day;
 import java.io.IOException;
+import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -138,6 +141,46 @@ class StoreCareTest {
         new ControllerFile(usual, 12, "b").putInto(bucket, new byte[] {12});
         assertThat(bucket.objects.get(revoking.name())).containsExactly(10);
         assertThat(DayBackups.namesIn(bucket)).hasSize(3);
+    }
+
+    @Test
+    void oneLockedObjectStopsNoOtherDaysUploadOrExpiry() {
+        bucket.locked.add(bucket.namesWith(StoredFile.LOGS).getFirst());
+        first.apply(2, false);
+        for (int day : new int[] {DAY + 4, DAY + 6}) {
+            first.publishThrough(Minutes.firstOf(day));
+            assertThatThrownBy(first::backUp).hasMessageContaining("is locked");
+        }
+        assertThat(Checkpoint.among(bucket.objects.keySet()))
+                .map(Checkpoint::day)
+                .containsExactly(DAY, DAY + 4, DAY + 5, DAY + 6);
+    }
+
+    @Test
+    void aSuccessorWhoseDateIsFarPastItsBackupDeletesNothingAtFirst() throws IOException {
+        StoringCluster second = successorOn(DAY + 40);
+        second.paper.useRealClock();
+        second.paper.commit(ExpiryGuard.afterRestoring(
+                PaperCluster.START, second.paper.state, Minutes.startMillis(second.nextMinute())));
+        second.publishThrough(second.nextMinute());
+        second.takeOver();
+        assertThat(second.closedDays.unknownDays()).hasSize(1);
+        second.paper.commit(second.paper.state.with(second.paper.state.policy().withExpiryWait(0)));
+        second.backUp();
+        assertThat(bucket.namesWith(Minutes.formatDay(DAY))).isEmpty();
+    }
+
+    @Test
+    void anotherFolderMustHaveTheDaysThatHaveLeftTheNodes() throws IOException {
+        first.publishThrough(Minutes.firstOf(DAY + 1));
+        first.backUp();
+        List<Day> days = List.of(first.day(DAY));
+        MemoryBucket next = new MemoryBucket();
+        assertThat(StoreMove.objectionTo(next, days)).isPresent();
+        next.objects.putAll(bucket.objects);
+        assertThat(StoreMove.objectionTo(next, days)).isEmpty();
+        next.delete(next.namesWith(StoredFile.ARCHIVES).getLast());
+        assertThat(StoreMove.objectionTo(next, days)).isPresent();
     }
 
     private StoringCluster successorOn(int day) {

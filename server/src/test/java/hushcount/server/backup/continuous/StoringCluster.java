@@ -15,6 +15,7 @@ import hushcount.server.control.orders.ClosedDay;
 import hushcount.server.control.orders.StoreOrders;
 import hushcount.server.control.release.Agreement;
 import hushcount.server.control.release.Calendar;
+import hushcount.server.control.release.ExpiryGuard;
 import hushcount.server.control.release.Retention;
 import hushcount.server.control.state.ControllerState;
 import hushcount.server.counter.copy.RemoteDays;
@@ -124,7 +125,12 @@ final class StoringCluster {
     /** One turn of each chore. */
     void backUp() throws IOException {
         new StoreOrders(paper.state, paper.nodeReports).nameWriter(() -> random).ifPresent(paper::commit);
-        Round round = new Round(view(), Objects.requireNonNull(view().schedule().store()), retentionDays(), bucket);
+        Round round = new Round(
+                view(),
+                Objects.requireNonNull(view().schedule().store()),
+                retentionDays(),
+                ExpiryGuard.waits(paper.state),
+                bucket);
         new FolderClaim(genesis.clusterId(), marks).require(round);
         marks.record(bucket, view().progress().settledMinute());
         Optional<View.Published> open = view().newestOf(Minutes.day(nextMinute()))
