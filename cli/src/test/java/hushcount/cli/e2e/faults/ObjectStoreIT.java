@@ -19,7 +19,6 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -217,7 +216,9 @@ class ObjectStoreIT {
             drill.playMinute();
             awaitBackup(drill);
             Path copy = work.resolve("copy");
-            Set<String> earlier = store.names("");
+            List<String> earlier = Stream.of("days/", "counts/")
+                    .flatMap(part -> store.names(part).stream())
+                    .toList();
             for (String name : earlier) {
                 try (InputStream object = store.bucket.get(name)) {
                     Files.createDirectories(copy.resolve(name).getParent());

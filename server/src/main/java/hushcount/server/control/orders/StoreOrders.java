@@ -58,7 +58,9 @@ public record StoreOrders(ControllerState state, NodeReports nodeReports) {
         Schedule old = state.schedule();
         Day longer = backup.longerIn(old).orElseThrow();
         String name = Minutes.formatDay(longer.number());
-        if (state.progress().halted()
+        requireInformedReports(longer);
+        if (state.progress().rolledBack()
+                || state.progress().copied()
                 || state.view().mayBeCounted(longer.number())
                 || IntStream.range(0, longer.counterShards()).noneMatch(shard -> isLost(longer, shard))) {
             throw new Refusal(
@@ -75,6 +77,18 @@ public record StoreOrders(ControllerState state, NodeReports nodeReports) {
                 "restore " + name + ", losing the releases after "
                         + Minutes.format(backup.closing().minute()),
                 Map.of("restored", name));
+    }
+
+    /** The longer day may have been put on record a moment ago. */
+    private void requireInformedReports(Day day) {
+        nodeReports.watchMoves(state.view());
+        boolean isAnyOld = IntStream.range(0, day.counterShards())
+                .anyMatch(shard -> holdersOf(shard)
+                        .anyMatch(node -> nodeReports.up(node)
+                                && nodeReports.informedCounter(node, shard).isEmpty()));
+        if (isAnyOld) {
+            throw new Refusal(503, "The nodes have yet to say which days they have. Ask again.");
+        }
     }
 
     private boolean isLost(Day day, int shard) {
