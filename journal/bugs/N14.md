@@ -25,4 +25,8 @@ Folding without a controller was tried and not kept: it erased up to two days la
 3. *Let the replica count as emptied, and keep the fold for `declare-lost`.* A partition across the horizon would no longer heal by itself.
 4. *Go on from the newest fold once all voters have folded, with no votes.* Counters could take its rows while one disk held them, and emptying that disk would fork the history.
 
+**Folders that were set aside.** A machine that joined anew kept its former member's listeners in `removed-*` for good. It now destroys their keys at each start (`JoinedFolderTest`).
+
+**Freed blocks are still open** (`DeletedReplicaTest`, expected to fail). Overwriting a key as its snapshot is deleted was rejected on paper: a follower that is fetching that snapshot would take the day for erased. Keeping a link to the key until its day is erased should be safe.
+
 **Tests.** `KeyErasureTest`, `RememberedHorizonTest`, `HorizonTest`, `OlderDayTest`, and `LeaderlessErasureIT` on real processes.

@@ -422,7 +422,7 @@ paths:
                 shard: {description: declare-lost, type: integer}
                 survivor: {description: declare-lost, type: string}
                 day: {description: abandon-day, type: string, format: date}
-                token: {description: "create-token: its name, its role (ingest, analyst, monitor or operator), the sha256 of its secret and, if it is to end, the time when it expires. An analyst's may have a grant, with where (lists of values by name), sees_ahead and its rate in reads a second. With sign_on (issuer, client, group and perhaps claim) it is for that group's members, and its secret opens nothing.", type: object}
+                token: {description: "create-token: its name, its role (ingest, analyst, monitor or operator), the sha256 of its secret and, if it is to end, the time when it expires. An analyst's may have a grant, with where (lists of values by name), sees_ahead and its rate in reads a second. With sign_on (issuer, client, group and perhaps claim and scopes) it is for that group's members, and its secret opens nothing.", type: object}
                 name: {description: revoke-token, type: string}
                 settings: {description: "apply-config: as show-config gives them.", type: object}
             example: {now: "2026-03-06T05:01:00Z"}
@@ -502,7 +502,7 @@ paths:
         "200":
           description: >-
             start gives url, state, nonce and code_verifier, and start-device the answer of RFC 8628 with a code_verifier. The others give token,
-            expires_in and perhaps refresh_token, or pending while nobody has answered a device's request.
+            expires_in and perhaps refresh_token, or pending while nobody has answered a device's request (with slow_down, ask less often).
           content: {application/json: {schema: {type: object}}}
         default: {$ref: "#/components/responses/Problem"}
   /healthz:

@@ -5,7 +5,6 @@ import hushcount.wire.Payload;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +18,7 @@ public final class RpcConnection implements AutoCloseable {
 
     private final InetSocketAddress address;
     private final @Nullable SSLContext tls;
-    private final Supplier<WireProtocol> protocol;
+    private final PeerRules rules;
     private final String token;
     private @Nullable RpcSession session;
     private boolean closed;
@@ -40,13 +39,12 @@ public final class RpcConnection implements AutoCloseable {
     }
 
     public RpcConnection(InetSocketAddress address, @Nullable SSLContext tls, WireProtocol protocol, String token) {
-        this(address, tls, () -> protocol, token);
+        this(address, tls, PeerRules.speaking(protocol), token);
     }
 
-    /** A connection that asks for its protocol anew for each socket. */
-    public RpcConnection(
-            InetSocketAddress address, @Nullable SSLContext tls, Supplier<WireProtocol> protocol, String token) {
-        this.protocol = protocol;
+    /** A connection that takes its protocol from the rules, and calls only a server whose certificate they admit. */
+    public RpcConnection(InetSocketAddress address, @Nullable SSLContext tls, PeerRules rules, String token) {
+        this.rules = rules;
         this.address = address;
         this.tls = tls;
         this.token = token;
@@ -67,7 +65,7 @@ public final class RpcConnection implements AutoCloseable {
                 return CompletableFuture.failedFuture(new RpcException(Kind.UNREACHABLE, "the connection is closed"));
             }
             if (session == null || session.isDueForReplacement()) {
-                session = RpcSession.start(address, tls, protocol.get(), token);
+                session = RpcSession.start(address, tls, rules, token);
             }
             current = session;
         }

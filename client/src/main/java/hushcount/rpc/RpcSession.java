@@ -7,12 +7,14 @@ import hushcount.wire.Payload;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.channels.SocketChannel;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.BooleanSupplier;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +40,7 @@ final class RpcSession implements FrameInput.Receiver {
     private int lastId;
     private long bytesInFlight;
     private volatile @Nullable Link link; // null until the server's welcome
+    private volatile BooleanSupplier admitsServer = () -> true;
     private boolean pinging;
     private long unansweredSinceNanos = System.nanoTime();
     private @Nullable Future<?> alarm;
@@ -49,9 +52,9 @@ final class RpcSession implements FrameInput.Receiver {
         this.peer = peer;
     }
 
-    static RpcSession start(InetSocketAddress address, @Nullable SSLContext tls, WireProtocol protocol, String token) {
+    static RpcSession start(InetSocketAddress address, @Nullable SSLContext tls, PeerRules rules, String token) {
         RpcSession session = new RpcSession(address.getHostString() + ":" + address.getPort());
-        Environment.SYSTEM.spawn(() -> session.connect(address, tls, protocol, token));
+        Environment.SYSTEM.spawn(() -> session.connect(address, tls, rules, token));
         return session;
     }
 
@@ -61,9 +64,24 @@ final class RpcSession implements FrameInput.Receiver {
     }
 
     CompletableFuture<byte[]> call(int method, Payload request, Duration timeout) {
+        Link open = link;
+        if (open != null) {
+            endIfRetired(open);
+        }
         CompletableFuture<byte[]> answer = enqueue(method, request, timeout);
         flush();
         return answer;
+    }
+
+    private boolean endIfRetired(Link server) {
+        if (admitsServer.getAsBoolean()) {
+            return false;
+        }
+        String reason = "the node's certificate has been retired";
+        server.forgetSession();
+        fail(Kind.UNAUTHORIZED, reason);
+        server.close(reason);
+        return true;
     }
 
     /** Encrypts and writes outside the lock, so that answers are not held up. */
@@ -99,7 +117,8 @@ final class RpcSession implements FrameInput.Receiver {
         return call.answer;
     }
 
-    private void connect(InetSocketAddress address, @Nullable SSLContext tls, WireProtocol protocol, String token) {
+    private void connect(InetSocketAddress address, @Nullable SSLContext tls, PeerRules rules, String token) {
+        WireProtocol protocol = rules.protocol();
         Link dialled = null;
         try {
             InetSocketAddress resolved = new InetSocketAddress(address.getHostString(), address.getPort());
@@ -120,6 +139,14 @@ final class RpcSession implements FrameInput.Receiver {
                 dialled.forgetSession();
                 failGreeting(protocol, reply);
                 dialled.close("refused");
+                return;
+            }
+            if (tls != null) {
+                String name = dialled.certifiedName();
+                List<X509Certificate> chain = dialled.certificates();
+                admitsServer = () -> rules.admits(name, chain);
+            }
+            if (endIfRetired(dialled)) {
                 return;
             }
             dialled.attach(this);

@@ -155,7 +155,7 @@ final class Analyst {
             if (world.random.nextInt(30) == 0) {
                 PrivacyReport report = new PrivacyReport(api.releases());
                 report.ofDay(report.today());
-                report.ofDays(null, report.today());
+                report.ofDays(null, null, 0);
             }
             return api.releases().ofLatest(Release::minute);
         });

@@ -354,12 +354,10 @@ public final class AdminCommand {
                     boolean noBackup,
             @Mixin AuthorityKey key)
             throws IOException {
-        if (noBackup) {
-            key.claim(connection);
-        }
         Api api = connection.api(Role.OPERATOR);
         LocalDate day = named != null ? named : today(api);
-        JsonNode answer = api.admin(new AdminRequest.AbandonDay(day));
+        AdminRequest order = new AdminRequest.AbandonDay(day);
+        JsonNode answer = noBackup ? key.claimFor(order, connection) : api.admin(order);
         System.out.println(day + " is abandoned. Counting resumes at "
                 + answer.required("resumes").asString() + ".");
         if (answer.has("lost_after")) {

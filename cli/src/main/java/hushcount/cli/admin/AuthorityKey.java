@@ -1,5 +1,6 @@
 package hushcount.cli.admin;
 
+import hushcount.cli.api.Api;
 import hushcount.cli.api.Connection;
 import hushcount.cli.api.Failure;
 import hushcount.cli.setup.ClusterDirectory;
@@ -7,10 +8,12 @@ import hushcount.server.admin.AdminRequest;
 import hushcount.server.identity.Role;
 import hushcount.server.tls.Certificates;
 import hushcount.server.tls.OwnersProof;
+import hushcount.server.view.Progress;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
+import tools.jackson.databind.JsonNode;
 
 /** The option of the commands for which a token is not enough. */
 final class AuthorityKey {
@@ -27,6 +30,20 @@ final class AuthorityKey {
         return key != null || dir == null
                 ? key
                 : new ClusterDirectory(dir).admin().resolve(Certificates.AUTHORITY_KEY);
+    }
+
+    /** Gives an order, and claims the cluster only if nothing else stands in that order's way. */
+    JsonNode claimFor(AdminRequest order, Connection connection) throws IOException {
+        Api api = connection.api(Role.OPERATOR);
+        try {
+            return api.admin(order);
+        } catch (Failure refused) {
+            if (!String.valueOf(refused.getMessage()).startsWith(Progress.UNCLAIMED_REASON)) {
+                throw refused;
+            }
+        }
+        claim(connection);
+        return api.admin(order);
     }
 
     /** Tells a cluster that waits for a restore that none will come. */

@@ -3,6 +3,7 @@ package hushcount.cli.admin;
 import hushcount.cli.api.Failure;
 import hushcount.server.identity.SignOn;
 import hushcount.server.identity.Token;
+import java.util.List;
 import picocli.CommandLine.Option;
 
 /** The group at a sign-on provider that a token is for. */
@@ -30,9 +31,16 @@ final class GroupOptions {
             description = "The claim that lists a person's groups (default: groups).")
     String claim = SignOn.USUAL_CLAIM;
 
+    @Option(
+            names = "--oidc-scope",
+            paramLabel = "SCOPE",
+            split = ",",
+            description = "Further scopes to ask the provider for, such as groups,offline_access.")
+    List<String> scopes = List.of();
+
     Token receive(Token token) {
         try {
-            return token.forGroup(new SignOn(issuer, client, claim, group));
+            return token.forGroup(new SignOn(issuer, client, claim, group, scopes));
         } catch (IllegalArgumentException e) {
             throw Failure.misuse(String.valueOf(e.getMessage()));
         }

@@ -24,7 +24,7 @@ import tools.jackson.databind.JsonNode;
         footer = {"", "Example:", "  export HUSHCOUNT_TOKEN=$(hushcount login)"},
         sortOptions = false)
 public final class LoginCommand implements Callable<Integer> {
-    /** RFC 8628's default. */
+    /** RFC 8628's default, and what it adds whenever the provider asks to slow down. */
     private static final int POLL_SECONDS = 5;
 
     @Option(names = "--issuer", paramLabel = "URL", description = "The provider, if the cluster has several.")
@@ -58,12 +58,13 @@ public final class LoginCommand implements Callable<Integer> {
                 + request.required("user_code").asString()));
         parameters.put("device_code", request.required("device_code").asString());
         parameters.put("code_verifier", request.required("code_verifier").asString());
+        int seconds = Math.max(1, request.path("interval").asInt(POLL_SECONDS));
         JsonNode answer;
         // The provider ends this with a refusal once the code has expired.
         do {
-            Deadline.sleep(
-                    Duration.ofSeconds(Math.max(1, request.path("interval").asInt(POLL_SECONDS))));
+            Deadline.sleep(Duration.ofSeconds(seconds));
             answer = api.signOn("finish-device", parameters);
+            seconds += answer.path("slow_down").asBoolean(false) ? POLL_SECONDS : 0;
         } while (answer.has("pending"));
         System.err.println("Signed in. The token works for "
                 + Durations.format(

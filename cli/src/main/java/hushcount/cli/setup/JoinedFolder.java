@@ -8,6 +8,7 @@ import hushcount.server.identity.NodeAddress;
 import hushcount.server.identity.NodeConfig;
 import hushcount.server.identity.NodeDirectory;
 import hushcount.server.node.Node;
+import hushcount.server.store.DayKeys;
 import hushcount.server.store.Directories;
 import hushcount.server.view.Worker;
 import java.io.IOException;
@@ -66,6 +67,7 @@ final class JoinedFolder {
         if (Files.exists(directory.config())) {
             setAsideIfRemoved(ClusterDirectory.readConfig(directory.config()));
         }
+        eraseListenersSetAside(directory.root());
         boolean isNew = !Files.exists(directory.config());
         NodeConfig config = isNew ? join(secret) : ClusterDirectory.readConfig(directory.config());
         NodeAddress self = config.self();
@@ -136,6 +138,15 @@ final class JoinedFolder {
     private boolean isRemoved(NodeConfig config) throws IOException {
         return RosterKeeper.load(config, directory.roster())
                 .hasRemoved(config.self().id());
+    }
+
+    /** A removed member's ledgers never serve again, and no erasure would find them here. Its counts stay readable. */
+    static void eraseListenersSetAside(Path root) throws IOException {
+        for (Path entry : Directories.list(root)) {
+            if (entry.getFileName().toString().startsWith(SET_ASIDE)) {
+                DayKeys.destroyBefore(entry, Integer.MAX_VALUE);
+            }
+        }
     }
 
     /** Nothing is deleted, since a node that was given up may hold the last copy of a day. One that was drained has little left. */

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.within;
 
 import hushcount.cli.send.RefusalSamples;
 import hushcount.cli.send.Row;
+import hushcount.fixtures.KnownBug;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.KeptShare;
 import hushcount.privacy.Parameters;
@@ -96,6 +97,17 @@ class ProposalTest {
 
         assertThat(proposed.keys().get(1).rule().kept().rows()).endsWith(new KeptShare(8000, 1, 0));
         assertThat(SettingsToml.parse(written).privacy()).isEqualTo(proposed);
+    }
+
+    @Test
+    @KnownBug(ids = "N221", shownBy = "two tables of the same events")
+    void keptSharesOfRealEventsHaveNoise() throws IOException {
+        KeptShare.Table first =
+                ask("artist:8k:4d:1%").parameters().keys().get(1).rule().kept();
+
+        assertThat(ask("artist:8k:4d:1%").parameters().keys().get(1).rule().kept())
+                .as("two tables of the same events")
+                .isNotEqualTo(first);
     }
 
     @Test

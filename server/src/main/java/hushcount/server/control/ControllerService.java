@@ -305,10 +305,12 @@ public final class ControllerService implements AutoCloseable {
             if (skips && leader.storeCheck().waitsBecause().isEmpty()) {
                 throw new Refusal(409, "No release waits for the object store.");
             }
-            founding.admit(order.request(), admin.state().progress());
             if (order.request() instanceof AdminRequest.AbandonDay) {
                 leader.requireKnownPunctuality();
+                // Its own refusal comes first, since the claim that it may lack makes the first tokens work.
+                var _ = admin.decide(order.request());
             }
+            founding.admit(order.request(), admin.state().progress());
             Administration.Decision decision = Auditing.decide(admin, order.request());
             // Only the leader's own memory holds this reason for a delay.
             return decision.answer().equals(Trouble.of(Trouble.Kind.DELAYED))

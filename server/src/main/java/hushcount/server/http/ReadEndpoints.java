@@ -346,10 +346,12 @@ final class ReadEndpoints {
 
     private void budget(Exchange exchange) {
         Query query = new Query(exchange, Set.of());
-        int to = Objects.requireNonNullElseGet(query.day("to"), privacy::today);
+        Integer to = query.day("to");
         Integer from = query.day("from");
         query.requireNoMore();
-        ObjectNode spent = Json.MAPPER.valueToTree(privacy.ofDays(from, to));
+        long now = views.clusterTime(releases.view(), Environment.SYSTEM)
+                .earliestOr(Environment.SYSTEM.currentTimeMillis());
+        ObjectNode spent = Json.MAPPER.valueToTree(privacy.ofDays(from, to, now));
         exchange.reply().json(ceiling == null ? spent : spent.putPOJO("ceiling", ceiling));
     }
 

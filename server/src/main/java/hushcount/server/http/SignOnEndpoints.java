@@ -13,6 +13,7 @@ import hushcount.server.http.signon.Person;
 import hushcount.server.http.signon.Provider;
 import hushcount.server.http.signon.Providers;
 import hushcount.server.http.signon.Registration;
+import hushcount.server.identity.Token;
 import hushcount.server.read.release.Releases;
 import java.net.URI;
 import java.time.Duration;
@@ -62,9 +63,12 @@ final class SignOnEndpoints {
 
     private Map<String, ?> take(String step, Map<String, String> given) {
         Registration registration = chosenBy(given);
+        List<String> scopes =
+                registration.scopesAmong(releases.view().topology().tokens());
         return switch (step) {
             case "start" ->
-                providers.call(registration, provider -> provider.start(URI.create(required(given, "redirect_uri"))));
+                providers.call(
+                        registration, provider -> provider.start(URI.create(required(given, "redirect_uri")), scopes));
             case "finish" ->
                 redeem(
                         registration,
@@ -79,7 +83,7 @@ final class SignOnEndpoints {
                         new RefreshTokenGrant(new RefreshToken(required(given, "refresh_token"))),
                         null,
                         null);
-            case "start-device" -> providers.call(registration, Provider::startDevice);
+            case "start-device" -> providers.call(registration, provider -> provider.startDevice(scopes));
             case "finish-device" ->
                 redeem(
                         registration,
@@ -125,14 +129,22 @@ final class SignOnEndpoints {
             AuthorizationGrant grant,
             @Nullable String codeVerifier,
             @Nullable String nonce) {
-        OIDCTokens tokens = providers.call(registration, provider -> provider.redeem(grant, codeVerifier));
+        Provider.Redemption redemption = providers.call(registration, provider -> provider.redeem(grant, codeVerifier));
+        OIDCTokens tokens = redemption.tokens();
         if (tokens == null) {
-            return Map.of("pending", true);
+            return Map.of("pending", true, "slow_down", redemption.slowDown());
         }
         Person person = providers.check(registration, tokens.getIDToken(), nonce);
-        if (person.tokenAmong(releases.view().topology().tokens(), _ -> true).isEmpty()) {
+        List<Token> all = releases.view().topology().tokens();
+        if (person.tokenAmong(all, _ -> true).isEmpty()) {
+            List<String> missing = person.missingClaims(all);
             throw new Refusal(
-                    403, "You have signed in, but none of your groups has access to this cluster. Ask its operator.");
+                    403,
+                    "You have signed in, but none of your groups has access to this cluster. Ask its operator."
+                            + (missing.isEmpty()
+                                    ? ""
+                                    : " The provider sent no claim named " + String.join(" or ", missing)
+                                            + ", as happens if you are in no group or in too many, or if a scope is lacking."));
         }
         Map<String, Object> answer = new HashMap<>();
         answer.put("token", tokens.getIDTokenString());

@@ -49,11 +49,18 @@ public record Grant(
         return new Grant(where, seesAhead, readsPerSecond);
     }
 
-    /** With the other's values too, if both are limited by the same one name and alike in seeing ahead. Any other union would show too much. */
+    /**
+     * With the other's values too, if both have the same names and are alike in seeing ahead, and if the other contains this one or
+     * differs under one name only. Any other union would show too much.
+     */
     public Grant widenedBy(Grant other) {
-        if (where.size() != 1
-                || !where.keySet().equals(other.where.keySet())
-                || !Objects.equals(seesAhead, other.seesAhead)) {
+        if (!where.keySet().equals(other.where.keySet()) || !Objects.equals(seesAhead, other.seesAhead)) {
+            return this;
+        }
+        long differing = Stream.concat(namesBeyond(other), other.namesBeyond(this))
+                .distinct()
+                .count();
+        if (differing > 1 && namesBeyond(other).findAny().isPresent()) {
             return this;
         }
         Map<String, List<String>> both = new TreeMap<>(where);
@@ -63,6 +70,11 @@ public record Grant(
                 (own, more) ->
                         Stream.concat(own.stream(), more.stream()).distinct().toList()));
         return both.toString().length() > MOST_CHARACTERS ? this : new Grant(both, seesAhead, rate);
+    }
+
+    private Stream<String> namesBeyond(Grant other) {
+        return where.keySet().stream()
+                .filter(name -> !other.where.getOrDefault(name, List.of()).containsAll(where.get(name)));
     }
 
     /** As the options that would create it. Empty for the usual one. */

@@ -1,6 +1,8 @@
 package hushcount.server.identity;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.net.URI;
+import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 
@@ -10,8 +12,14 @@ import java.util.stream.Stream;
  * @param issuer the provider's address, exactly as its ID tokens give it
  * @param client the id under which the cluster is registered there, as a public client
  * @param claim the member of an ID token that lists the person's groups
+ * @param scopes what a sign-on asks for beyond {@code openid} and {@code profile}; none below level 5
  */
-public record SignOn(String issuer, String client, String claim, String group) {
+public record SignOn(
+        String issuer,
+        String client,
+        String claim,
+        String group,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> scopes) {
     public static final String USUAL_CLAIM = "groups";
     private static final int LONGEST_TEXT = 256;
 
@@ -21,6 +29,12 @@ public record SignOn(String issuer, String client, String claim, String group) {
                 .anyMatch(text -> text == null || text.isBlank() || text.length() > LONGEST_TEXT)) {
             throw new IllegalArgumentException(
                     "a sign-on needs an issuer, a client and a group, each of up to 256 characters");
+        }
+        scopes = Objects.requireNonNullElse(scopes, List.of());
+        if (scopes.stream().anyMatch(scope -> scope == null || !scope.matches("\\p{Graph}+"))
+                || String.join(" ", scopes).length() > LONGEST_TEXT) {
+            throw new IllegalArgumentException(
+                    "a sign-on's scopes are words without spaces, of up to 256 characters together");
         }
         if (!isConfidential(URI.create(issuer))) {
             throw new IllegalArgumentException("an issuer's address starts with https://, unless it is on loopback");
@@ -39,6 +53,7 @@ public record SignOn(String issuer, String client, String claim, String group) {
     @Override
     public String toString() {
         return "--group %s --issuer %s --client %s%s"
-                .formatted(group, issuer, client, claim.equals(USUAL_CLAIM) ? "" : " --claim " + claim);
+                        .formatted(group, issuer, client, claim.equals(USUAL_CLAIM) ? "" : " --claim " + claim)
+                + (scopes.isEmpty() ? "" : " --oidc-scope " + String.join(",", scopes));
     }
 }

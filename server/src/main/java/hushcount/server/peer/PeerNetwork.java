@@ -118,7 +118,7 @@ public final class PeerNetwork implements Peers, AddressBook, PeerRules, AutoClo
         }
         callsByMethod.computeIfAbsent(method, _ -> new LongAdder()).increment();
         return route.lanes()
-                .computeIfAbsent(lane, _ -> new RpcConnection(route.address(), tls, this::protocol, ""))
+                .computeIfAbsent(lane, _ -> new RpcConnection(route.address(), tls, this, ""))
                 .call(method, request, timeout);
     }
 

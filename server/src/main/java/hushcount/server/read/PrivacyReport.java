@@ -13,6 +13,8 @@ import hushcount.privacy.adaptive.Guarantee;
 import hushcount.server.admin.Refusal;
 import hushcount.server.read.release.Releases;
 import hushcount.server.view.Day;
+import hushcount.server.view.Progress;
+import hushcount.server.view.Schedule;
 import hushcount.server.view.SpentBudget;
 import hushcount.server.view.View;
 import hushcount.server.view.View.Unreadable;
@@ -22,6 +24,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -75,12 +78,18 @@ public final class PrivacyReport {
         return report;
     }
 
-    /** What the days from one to another add up to, deleted and lost ones too, for a listener who was active on each. */
-    public Map<String, Object> ofDays(@Nullable Integer from, int to) {
+    /**
+     * What the days from one to another add up to, deleted and lost ones too, for a listener who was active on each.
+     *
+     * @param until null for all days so far
+     */
+    public Map<String, Object> ofDays(@Nullable Integer from, @Nullable Integer until, long nowMillis) {
+        OptionalInt afterLoss = lastDayOfLostHistory(nowMillis);
+        int to = until != null ? until : afterLoss.orElseGet(this::today);
         if (from != null && to < from) {
             throw new Refusal(400, "from must not be after to.");
         }
-        if (releases.view().schedule().spent().byDay().floorKey(to) == null || to >= today()) {
+        if (releases.view().schedule().spent().byDay().floorKey(to) == null || to > afterLoss.orElse(today() - 1)) {
             var _ = day(to); // Refuses a day before the cluster, or one without a plan yet.
         }
         View view = releases.view();
@@ -104,6 +113,24 @@ public final class PrivacyReport {
         report.put("complete", unrecorded.isEmpty());
         report.put("unrecorded_days", unrecorded);
         return report;
+    }
+
+    /** While the cluster is halted for a history that it may have lost, that may have run until now. */
+    private OptionalInt lastDayOfLostHistory(long nowMillis) {
+        View view = releases.view();
+        Progress progress = view.progress();
+        if (!progress.halted()
+                || !(progress.rolledBack()
+                        || progress.copied()
+                        || progress.holds(Progress.Hold.RESTORED)
+                        || progress.holds(Progress.Hold.UNBEGUN))) {
+            return OptionalInt.empty();
+        }
+        return IntStream.concat(
+                        IntStream.of(
+                                today(), Minutes.day(Minutes.of(nowMillis)), Minutes.day(progress.lostThroughMinute())),
+                        view.schedule().expired().stream().mapToInt(Schedule.Spending::lastDay))
+                .max();
     }
 
     private Day day(int number) {

@@ -88,6 +88,49 @@ class SignOnTest extends WithStagedNode {
     }
 
     @Test
+    void aSecondGroupNarrowsNothing() throws Exception {
+        Grant hitInGermany = new Grant(Map.of("track", List.of("hit"), "region", List.of("DE")), null, null);
+        Grant hitInAmerica = new Grant(Map.of("track", List.of("hit"), "region", List.of("US")), null, null);
+        Grant otherInAmerica = new Grant(Map.of("track", List.of("b-side"), "region", List.of("US")), null, null);
+        Grant all = new Grant(Map.of("track", List.of("hit", "b-side"), "region", List.of("DE", "US")), null, null);
+        node.controller.tokens.add(provider.tokenFor("berlin", Role.ANALYST).granted(hitInGermany));
+        node.controller.tokens.add(provider.tokenFor("boston", Role.ANALYST).granted(hitInAmerica));
+
+        assertThat(statusIn("US", provider.sign(provider.memberOf("berlin", "boston"))))
+                .isEqualTo(200);
+        assertThat(hitInGermany.widenedBy(all)).isEqualTo(all);
+        assertThat(hitInGermany.widenedBy(otherInAmerica)).isEqualTo(hitInGermany);
+    }
+
+    @Test
+    void aSignOnAsksForTheScopesOfItsProvidersTokens() throws Exception {
+        node.controller.tokens.add(provider.tokenFor("dex", Role.ANALYST, "groups", "offline_access"));
+        node.controller.announce();
+
+        assertThat(step("start", "").json().get("url").asString())
+                .contains("scope=openid+profile+groups+offline_access");
+    }
+
+    @Test
+    void aRefusalNamesTheClaimThatTheProviderLeftOut() throws Exception {
+        String token = provider.sign(provider.memberOf().claim("groups", null).claim("nonce", "mine"));
+        provider.serve("/token", Map.of("access_token", "a", "token_type", "Bearer", "id_token", token));
+
+        assertThat(finish("nonce=mine").json().get("detail").asString()).contains("no claim named groups");
+    }
+
+    @Test
+    void aDeviceIsToldToSlowDown() throws Exception {
+        provider.serve("/token", 400, Map.of("error", "slow_down"));
+
+        assertThat(step("finish-device", "device_code=d")
+                        .json()
+                        .path("slow_down")
+                        .asBoolean(false))
+                .isTrue();
+    }
+
+    @Test
     void unfinishedCallsToOneProviderLeaveRoomForAnother() throws Exception {
         try (StagedProvider other = new StagedProvider()) {
             Providers providers = new Providers();
@@ -186,7 +229,11 @@ class SignOnTest extends WithStagedNode {
     }
 
     private StagedNode.Answer finish(String more) throws Exception {
-        return node.send(node.request(null, "/v1/sign-on/finish")
+        return step("finish", more);
+    }
+
+    private StagedNode.Answer step(String name, String more) throws Exception {
+        return node.send(node.request(null, "/v1/sign-on/" + name)
                 .header(
                         "Hushcount-Sign-On",
                         "code=c&redirect_uri=" + node.url + "&code_verifier=" + "v".repeat(43) + "&" + more)
@@ -196,7 +243,7 @@ class SignOnTest extends WithStagedNode {
     @Test
     void aProviderBeyondLoopbackNeedsTls() {
         assertThatIllegalArgumentException()
-                .isThrownBy(() -> new SignOn("http://id.example", "c", "groups", "g"))
+                .isThrownBy(() -> new SignOn("http://id.example", "c", "groups", "g", List.of()))
                 .withMessageContaining("https://");
     }
 }

@@ -49,18 +49,23 @@ final class StagedProvider implements AutoCloseable {
     }
 
     void serve(String path, Object answer) {
+        serve(path, 200, answer);
+    }
+
+    void serve(String path, int status, Object answer) {
         server.createContext(path, exchange -> {
             requests.incrementAndGet();
             exchange.getResponseHeaders().add("Content-Type", "application/json");
-            exchange.sendResponseHeaders(200, 0);
+            exchange.sendResponseHeaders(status, 0);
             exchange.getResponseBody().write(Json.write(answer));
             exchange.close();
         });
     }
 
     /** The cluster's token for a group, with the group's name as its name and as its secret. */
-    Token tokenFor(String group, Role role) {
-        return Token.of(group, role, group).forGroup(new SignOn(issuer, "hushcount", SignOn.USUAL_CLAIM, group));
+    Token tokenFor(String group, Role role, String... scopes) {
+        return Token.of(group, role, group)
+                .forGroup(new SignOn(issuer, "hushcount", SignOn.USUAL_CLAIM, group, List.of(scopes)));
     }
 
     JWTClaimsSet.Builder memberOf(String... groups) {

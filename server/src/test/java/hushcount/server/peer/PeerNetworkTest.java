@@ -2,24 +2,29 @@ package hushcount.server.peer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import hushcount.fixtures.Eventually;
+import hushcount.fixtures.KnownBug;
 import hushcount.fixtures.Loopback;
 import hushcount.rpc.RpcConnection;
 import hushcount.rpc.WireProtocol;
 import hushcount.server.identity.NodeAddress;
 import hushcount.server.tls.Certificates;
+import hushcount.server.tls.DelegateAuthority;
 import hushcount.server.tls.NodeCredentials;
 import hushcount.server.tls.TlsFiles;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -80,6 +85,55 @@ class PeerNetworkTest {
                     () -> n2.call(SECRET, REQUEST, Duration.ofSeconds(30))
                             .handle((_, failure) -> failure == null)
                             .join());
+        }
+    }
+
+    @Test
+    void aNodeWithARetiredJoinSecretIsNotCalledEvenOnAnOpenConnection() throws Exception {
+        Certificates authority = Certificates.create("test");
+        DelegateAuthority secret = authority.delegate();
+        secret.issue(Files.createDirectory(dir.resolve("n1")), "n1", List.of(HOST));
+        authority.issue(dir.resolve("n2"), "n2", List.of(HOST));
+        try (PeerNetwork n1 = listen();
+                PeerNetwork n2 = new PeerNetwork(
+                        "n2", new InetSocketAddress(address.getAddress(), 0), TlsFiles.load(dir.resolve("n2")))) {
+            NodeAddress second = new NodeAddress("n2", HOST, 7710, "");
+            List<NodeAddress> nodes = List.of(
+                    new NodeAddress("n1", HOST, address.getPort() - (second.peerPort() - second.port()), ""), second);
+            Function<Peers.Lane, byte[]> call = lane ->
+                    n2.call(lane, "n1", SECRET, REQUEST, Duration.ofSeconds(30)).join();
+            n1.register(SECRET, CompletableFuture::completedFuture);
+            n1.know(nodes, List.of(), Map.of());
+            n2.know(nodes, List.of(), Map.of());
+            assertThat(call.apply(Peers.Lane.CONTROL)).isEqualTo(REQUEST);
+
+            n2.know(
+                    nodes,
+                    List.of(),
+                    Map.of(AddressBook.JOIN_SECRETS, secret.validFrom().plusSeconds(1)));
+            for (Peers.Lane lane : List.of(Peers.Lane.CONTROL, Peers.Lane.READS)) {
+                assertThatThrownBy(() -> call.apply(lane)).hasMessageContaining("retired");
+            }
+        }
+    }
+
+    @Test
+    @KnownBug(ids = "S226", shownBy = "a caller without the roster")
+    void norIsItByAClient() throws Exception {
+        Certificates authority = Certificates.create("test");
+        DelegateAuthority secret = authority.delegate();
+        secret.issue(Files.createDirectory(dir.resolve("n1")), "n1", List.of(HOST));
+        authority.issue(dir.resolve("client"), "client", List.of(HOST));
+        try (PeerNetwork n1 = listen();
+                RpcConnection client = new RpcConnection(address, TlsFiles.load(dir.resolve("client")))) {
+            n1.registerForAnyCertificate(OPEN, CompletableFuture::completedFuture);
+            n1.know(
+                    List.of(),
+                    List.of(),
+                    Map.of(AddressBook.JOIN_SECRETS, secret.validFrom().plusSeconds(1)));
+            assertThat(catchThrowable(() -> call(client, OPEN)))
+                    .as("a caller without the roster")
+                    .isNotNull();
         }
     }
 

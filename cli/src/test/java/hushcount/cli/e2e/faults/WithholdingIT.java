@@ -18,6 +18,7 @@ import hushcount.server.identity.Role;
 import hushcount.server.store.BackupCipher;
 import hushcount.server.store.Directories;
 import hushcount.server.tls.Certificates;
+import hushcount.server.view.Progress;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -301,6 +302,8 @@ class WithholdingIT {
         Instant newest = drill.latest().orElseThrow();
         drill.restartAll(LocalNode::wipe);
         assertHalted(newest);
+        drill.run("admin", "abandon-day", "2036-03-06", "--no-backup").failsWith("Only today");
+        drill.run("admin", "token", "list").failsWith(Progress.UNCLAIMED_REASON);
         drill.abandonToday("--no-backup");
         assertThat(drill.playUntilSettled(3).nodes()).allMatch(node -> node.counterCopies() == 48);
     }

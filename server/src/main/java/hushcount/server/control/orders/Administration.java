@@ -77,8 +77,7 @@ public record Administration(
             case AdminRequest.AddNode(NodeAddress node) -> addNode(node);
             case AdminRequest.Drain(String node) -> drain(node);
             case AdminRequest.RetireCertificates(String node, Instant before) -> retireCertificates(node, before);
-            case AdminRequest.RetireJoinSecrets(Instant before, boolean _) ->
-                retireCertificates(AddressBook.JOIN_SECRETS, before);
+            case AdminRequest.RetireJoinSecrets(Instant before, boolean _) -> retireJoinSecrets(before);
             case AdminRequest.ShowUpgrade() -> unchanged(new Upgrade(state, nodeReports).describe());
             case AdminRequest.FinalizeUpgrade() -> new Upgrade(state, nodeReports).order();
             case AdminRequest.BeginMaintenance(List<String> nodes, Duration length) ->
@@ -230,6 +229,18 @@ public record Administration(
             throw new Refusal(409, "Three copies need three nodes. Add a node first.");
         }
         return new Decision(state.with(old.withMoreDraining(List.of(node))), "drain " + node, Map.of("draining", node));
+    }
+
+    private Decision retireJoinSecrets(Instant before) {
+        Instant retired = state.topology().roster().certifiedFrom().getOrDefault(AddressBook.JOIN_SECRETS, Instant.MIN);
+        if (before.isBefore(retired)) {
+            throw new Refusal(
+                    400,
+                    "Do not hand this secret out: the cluster refuses it, since it is dated %d s before the one in use, which still works."
+                                    .formatted(Duration.between(before, retired).toSeconds())
+                            + " Check this machine's clock, and write another.");
+        }
+        return retireCertificates(AddressBook.JOIN_SECRETS, before);
     }
 
     private Decision retireCertificates(String node, Instant before) {

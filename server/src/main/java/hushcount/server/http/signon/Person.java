@@ -59,6 +59,16 @@ public record Person(Registration registration, IDTokenClaimsSet claims) {
                 .filter(works);
     }
 
+    /** The claims that the tokens' groups are sought in, and that the ID token lacks. */
+    public List<String> missingClaims(List<Token> tokens) {
+        return registration
+                .groupsAmong(tokens)
+                .map(SignOn::claim)
+                .distinct()
+                .filter(claim -> claims.getClaim(claim) == null)
+                .toList();
+    }
+
     private boolean isIn(SignOn signOn) {
         Object groups = claims.getClaim(signOn.claim());
         return registration.equals(Registration.of(signOn))

@@ -39,6 +39,7 @@ import hushcount.server.identity.SignOn;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -49,9 +50,12 @@ import org.jspecify.annotations.Nullable;
 public final class Provider {
     private static final int TIMEOUT_MILLIS = 5000;
     private static final int MOST_KEY_SET_BYTES = 1 << 20;
-    private static final Scope SCOPE = new Scope("openid", "profile");
+
     /** People who have signed in go on reading for so long while the provider is down, or until their ID token expires. */
     private static final Duration KEYS_OUTLAST_OUTAGE = Duration.ofHours(1);
+
+    /** The tokens are null while a person has not yet answered a device's request */
+    public record Redemption(@Nullable OIDCTokens tokens, boolean slowDown) {}
 
     private final ClientID client;
     private final OIDCProviderMetadata metadata;
@@ -90,9 +94,10 @@ public final class Provider {
     }
 
     /** Where to send a browser, and what that browser must keep to finish. The node keeps nothing, so any other can go on. */
-    public Map<String, String> start(URI returnTo) {
+    public Map<String, String> start(URI returnTo, List<String> scopes) {
         CodeVerifier verifier = new CodeVerifier();
-        AuthenticationRequest request = new AuthenticationRequest.Builder(ResponseType.CODE, SCOPE, client, returnTo)
+        AuthenticationRequest request = new AuthenticationRequest.Builder(
+                        ResponseType.CODE, scopeWith(scopes), client, returnTo)
                 .endpointURI(metadata.getAuthorizationEndpointURI())
                 .state(new State())
                 .nonce(new Nonce())
@@ -106,7 +111,7 @@ public final class Provider {
     }
 
     /** The provider's answer of RFC 8628, for a command without a browser. */
-    public Map<String, Object> startDevice() {
+    public Map<String, Object> startDevice(List<String> scopes) {
         URI endpoint = metadata.getDeviceAuthorizationEndpointURI();
         if (endpoint == null) {
             throw new Refusal(400, "The provider does not offer the device authorization grant.");
@@ -115,7 +120,7 @@ public final class Provider {
         CodeVerifier verifier = new CodeVerifier();
         DeviceAuthorizationRequest request = new DeviceAuthorizationRequest.Builder(client)
                 .endpointURI(endpoint)
-                .scope(SCOPE)
+                .scope(scopeWith(scopes))
                 .customParameter(
                         "code_challenge",
                         CodeChallenge.compute(CodeChallengeMethod.S256, verifier)
@@ -136,8 +141,13 @@ public final class Provider {
         }
     }
 
-    /** Null while a person has not yet answered a device's request. */
-    public @Nullable OIDCTokens redeem(AuthorizationGrant grant, @Nullable String codeVerifier) {
+    private static Scope scopeWith(List<String> more) {
+        Scope scope = new Scope("openid", "profile");
+        more.forEach(scope::add);
+        return scope;
+    }
+
+    public Redemption redeem(AuthorizationGrant grant, @Nullable String codeVerifier) {
         TokenRequest.Builder request = new TokenRequest.Builder(metadata.getTokenEndpointURI(), client, grant);
         if (codeVerifier != null) {
             request.customParameter("code_verifier", codeVerifier);
@@ -149,11 +159,11 @@ public final class Provider {
                 if (tokens.getIDToken() == null) {
                     throw new Refusal(401, "The provider gave no ID token. Sign in again.");
                 }
-                return tokens;
+                return new Redemption(tokens, false);
             }
             ErrorObject error = response.toErrorResponse().getErrorObject();
             if (String.valueOf(error.getCode()).matches("authorization_pending|slow_down")) {
-                return null;
+                return new Redemption(null, "slow_down".equals(error.getCode()));
             }
             throw refused(error);
         } catch (IOException | ParseException e) {

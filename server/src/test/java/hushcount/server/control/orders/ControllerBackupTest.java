@@ -284,6 +284,18 @@ class ControllerBackupTest {
     }
 
     @Test
+    void afterARollbackTheBudgetRunsToThePresentDay() {
+        ControllerState copy = cluster.state;
+        runUntilNoonOf(3);
+        ControllerBackup backup = backUp();
+
+        cluster.state = copy.with(copy.progress().with(Progress.Hold.COPIED));
+        assertThat(budget(null, null)).containsEntry("days", 4).containsEntry("complete", false);
+        restore(backup);
+        assertThat(budget(null, null)).containsEntry("days", 4);
+    }
+
+    @Test
     void aRestoreNeverLeavesTheClusterWithoutAnOperator() {
         cluster.order(new AdminRequest.CreateToken(SUCCESSOR));
         ControllerState both = cluster.state;
@@ -514,13 +526,13 @@ class ControllerBackupTest {
                 .isTrue();
     }
 
-    private Map<String, Object> budget(int from, int to) {
+    private Map<String, Object> budget(Integer from, Integer to) {
         StagedViews views = new StagedViews() {
             {
                 show(cluster.state.view());
             }
         };
-        return new PrivacyReport(new Releases(Environment.SYSTEM, views, null)).ofDays(from, to);
+        return new PrivacyReport(new Releases(Environment.SYSTEM, views, null)).ofDays(from, to, now);
     }
 
     private void store(String catalogue, Instant restoredFrom) {
