@@ -12,6 +12,7 @@ import hushcount.server.read.release.DayKeys;
 import hushcount.server.read.release.Release;
 import hushcount.server.read.release.Room;
 import hushcount.server.read.release.Stop;
+import hushcount.server.store.LruCache;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -32,6 +33,7 @@ import java.util.stream.Stream;
  */
 public final class Editions {
     private static final int MOST_NAMED_CHOICES = 10;
+    private static final int MOST_KEPT_STANDINGS = 1024;
 
     /** What a key's value on one day is to the reader. */
     private enum Standing {
@@ -41,9 +43,13 @@ public final class Editions {
         HIDDEN
     }
 
+    /** A key without its region and the like, which do not bear on its standing. */
+    private record Subject(String madeBy, Map<String, String> key) {}
+
     private final Catalogue present;
     private final List<Release> days;
     private final Map<String, KeyJudge> judges = new ConcurrentHashMap<>();
+    private final LruCache<Subject, Standing> standings = new LruCache<>(MOST_KEPT_STANDINGS);
 
     /**
      * @param present the stored catalogue, within the reader's scope
@@ -143,6 +149,17 @@ public final class Editions {
         if (madeBy.isEmpty() || detailsOf(key).isEmpty() || !present.scope().allowsFieldsOf(key)) {
             return judge.showsEvents(key) ? Standing.READABLE : Standing.HIDDEN;
         }
+        Map<String, String> named = new HashMap<>(key);
+        String itemField = judge.edition().orElse(present).field();
+        named.keySet()
+                .removeIf(name -> !Catalogue.DETAILS.contains(name)
+                        && !name.equals(itemField)
+                        && !present.scope().where().containsKey(name));
+        Subject subject = new Subject(madeBy, named);
+        return standings.get(subject).orElseGet(() -> standings.getOrPut(subject, standingBy(judge, named), 1));
+    }
+
+    private static Standing standingBy(KeyJudge judge, Map<String, String> key) {
         if (judge.edition()
                 .filter(edition -> !edition.hasRowWith(key, detailsOf(key)))
                 .isPresent()) {
