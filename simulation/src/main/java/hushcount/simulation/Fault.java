@@ -307,6 +307,18 @@ public enum Fault {
             return List.of(SPIKE);
         }
     },
+    /** Needs its time of day, so it has seeds of its own. */
+    STALE_NODE {
+        @Override
+        void strike(Stage stage) throws InterruptedException {
+            StaleNode.of(stage.world().scenario.seed()).strike(stage);
+        }
+
+        @Override
+        List<Fault> mishaps() {
+            return List.of(SPIKE, SLOW_DISK, SLOW_PROCESSOR);
+        }
+    },
     /** Each node stays dead for a release, and the cluster is whole again before the next one dies. No seed draws it. */
     KILL_EACH_IN_TURN {
         @Override

@@ -52,7 +52,7 @@ public record Scenario(
 
     /** Growth is listed twice, since hardly anything else splits a ledger. */
     private static final List<Fault> FAULTS = Stream.concat(Stream.of(Fault.values()), Stream.of(Fault.GROW))
-            .filter(fault -> fault != Fault.ORDEAL && fault != Fault.KILL_EACH_IN_TURN)
+            .filter(fault -> fault != Fault.ORDEAL && fault != Fault.STALE_NODE && fault != Fault.KILL_EACH_IN_TURN)
             .toList();
 
     /** A small cluster with a hard life. Most pass a midnight. */
@@ -97,6 +97,26 @@ public record Scenario(
                 10,
                 Duration.ofSeconds(30),
                 List.of(Fault.ORDEAL),
+                null,
+                null);
+    }
+
+    /** The seeds go through the kinds of {@link StaleNode}, with three nodes. */
+    public static Scenario staleNode(long seed) {
+        StaleNode kind = StaleNode.of(seed);
+        return new Scenario(
+                seed,
+                3,
+                3,
+                kind == StaleNode.TIGHT_DISK_BEFORE_A_PLAN,
+                MIDNIGHT.minus(kind.beforeMidnight),
+                "",
+                4L << 30,
+                1 << 14,
+                2,
+                20,
+                Duration.ofSeconds(20),
+                List.of(Fault.STALE_NODE),
                 null,
                 null);
     }

@@ -4,6 +4,8 @@ import hushcount.server.admin.AdminRequest;
 import hushcount.server.admin.Refusal;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 
 /** The cluster's time as its users know it. On a test cluster it also moves the clock, a minute every few seconds. */
@@ -13,12 +15,22 @@ final class Timekeeper {
     private long askedMillis;
     private long confirmedMillis;
     private boolean held;
+    private final NavigableMap<Long, Duration> latenessFrom = new TreeMap<>();
 
     Timekeeper(World world, Cluster cluster) {
         this.world = world;
         this.cluster = cluster;
         askedMillis = world.scenario.start().toEpochMilli();
         confirmedMillis = askedMillis;
+        raiseLateness(Long.MIN_VALUE, cluster.genesis.settings().lateness());
+    }
+
+    void raiseLateness(long fromMillis, Duration lateness) {
+        latenessFrom.put(fromMillis, lateness);
+    }
+
+    long latenessMillisAt(long millis) {
+        return latenessFrom.headMap(millis, true).lastEntry().getValue().toMillis();
     }
 
     /** Every ledger judges by this time or a later one, give or take its leader's lag on the real clock. */

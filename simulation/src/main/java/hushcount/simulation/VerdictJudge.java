@@ -57,7 +57,8 @@ final class VerdictJudge {
         }
 
         private void judge(Play play, Verdict verdict, int minute, boolean wasAcknowledged) {
-            long lateAfter = play.timeMillis + settings.lateness().toMillis();
+            long lateAfter = play.timeMillis + time.latenessMillisAt(leastMillis);
+            long surelyLateAfter = play.timeMillis + time.latenessMillisAt(time.mostMillis());
             long earlyBefore = play.timeMillis - settings.earliness().toMillis();
             boolean sound = switch (verdict) {
                 case COUNTED ->
@@ -65,7 +66,7 @@ final class VerdictJudge {
                             && !wasAcknowledged
                             && minute >= firstUnpublished
                             && minute >= Minutes.of(leastMillis)
-                            && leastMillis <= lateAfter
+                            && leastMillis <= surelyLateAfter
                             && time.mostMillis() >= earlyBefore;
                 case DUPLICATE -> true;
                 case LATE -> time.mostMillis() > lateAfter || play.timeMillis < publications.notBeforeMillis();

@@ -17,6 +17,9 @@ public final class Machine {
 
     public long clockErrorMillis;
 
+    /** How far the monotonic clock has jumped in all. */
+    public long jumpedNanos;
+
     /** Since the run began. */
     public final Traffic traffic = new Traffic();
 

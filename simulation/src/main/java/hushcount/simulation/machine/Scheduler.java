@@ -18,7 +18,7 @@ public final class Scheduler {
     private static final int SLOTS = 1 << 14;
 
     private final SplittableRandom random;
-    private final long startMillis;
+    private long startMillis;
     private final Thread carrier = Thread.currentThread();
 
     /** Most alarms are time-outs that get cancelled. They wait here, in slots of a millisecond, and never get sorted. */
@@ -74,6 +74,11 @@ public final class Scheduler {
     /** The true time, which a machine's clock may miss. */
     public long nowMillis() {
         return startMillis + nowNanos / 1_000_000;
+    }
+
+    /** Moves the true time on, but no monotonic clock and no alarm. So it stands for an outage only while every node is down. */
+    public void skipTo(long millis) {
+        startMillis += millis - nowMillis();
     }
 
     /** The action runs outside any simulated thread, so it must not call the product. */

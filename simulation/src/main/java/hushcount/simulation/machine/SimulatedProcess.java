@@ -76,7 +76,7 @@ public final class SimulatedProcess implements Environment {
 
     @Override
     public long nanoTime() {
-        return originNanos + scheduler.nowNanos();
+        return originNanos + scheduler.nowNanos() + machine.jumpedNanos;
     }
 
     @Override
