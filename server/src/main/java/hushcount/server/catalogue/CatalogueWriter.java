@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Writes the file of a {@link Catalogue}. Rows stream to the disk, and only {@link #finish} takes heap. */
 public final class CatalogueWriter implements Closeable {
@@ -69,7 +70,7 @@ public final class CatalogueWriter implements Closeable {
         return rows;
     }
 
-    /** What {@link #finish} takes: an index or, for a history, two of them and the editions of every row. */
+    /** What {@link #finish} takes: an index and, for a history, the first edition of each new row and a bit for each old one. */
     public long heapBytesToFinish(Catalogue replaced) {
         return replaced.rows() == 0 ? (long) Long.BYTES * rows : heapBytesWithHistory(rows, replaced);
     }
@@ -113,7 +114,8 @@ public final class CatalogueWriter implements Closeable {
     }
 
     private static long heapBytesWithHistory(int newRows, Catalogue replaced) {
-        return (2L * Long.BYTES + Character.BYTES) * newRows + 2L * Long.BYTES * replaced.places();
+        long oldRows = replaced.places();
+        return Long.BYTES * (newRows + oldRows) + (long) Character.BYTES * newRows + oldRows / Byte.SIZE;
     }
 
     /** In their order, so that each keeps its place in the index of items. */
@@ -142,21 +144,16 @@ public final class CatalogueWriter implements Closeable {
             throws IOException {
         try (Arena arena = Arena.ofConfined()) {
             int firstFormerOffset = out.size();
-            Catalogue.Bytes written = map(arena);
-            long[] index = sortedBy(0, written, new long[rows + past.formerRows()]);
-            if (past.editions().isEmpty()) {
-                requireFewRowsOfEachItem(index, written);
-            }
-            HistoryWriter history = kept.isEmpty() && past.editions().isEmpty()
-                    ? null
-                    : new HistoryWriter(replaced, kept, written, index, past);
+            HistoryWriter history = examine(map(arena), replaced, kept, past);
             var summary =
                     new Catalogue.Summary(field, columns, rows, history == null ? null : history.sizeBeside(columns));
             if (history != null) {
                 requireRoomFor(history, summary);
                 history.writeFormerRows(out);
-                written = map(arena);
-                index = sortedBy(0, written, new long[summary.places()]);
+            }
+            Catalogue.Bytes written = map(arena);
+            long[] index = sortedBy(0, written, new long[summary.places()]);
+            if (history != null) {
                 history.writeTo(out, index, firstFormerOffset);
             }
             write(index);
@@ -169,6 +166,18 @@ public final class CatalogueWriter implements Closeable {
             out.writeInt(history == null ? Catalogue.VERSION_WITHOUT_HISTORY : Catalogue.VERSION);
             out.flush();
         }
+    }
+
+    /** Null if no history is kept. Its index is garbage before the next is made, or a large catalogue would not fit the heap. */
+    private @Nullable HistoryWriter examine(
+            Catalogue.Bytes written, Catalogue replaced, Set<String> kept, HistoryWriter.Past past) {
+        long[] index = sortedBy(0, written, new long[rows + past.formerRows()]);
+        if (past.editions().isEmpty()) {
+            requireFewRowsOfEachItem(index, written);
+        }
+        return kept.isEmpty() && past.editions().isEmpty()
+                ? null
+                : new HistoryWriter(replaced, kept, written, index, past);
     }
 
     private Catalogue.Bytes map(Arena arena) throws IOException {

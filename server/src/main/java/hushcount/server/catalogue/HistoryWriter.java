@@ -4,11 +4,11 @@ import java.io.DataOutput;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.PrimitiveIterator;
 import java.util.Set;
 import java.util.function.IntFunction;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** Compares a new catalogue's rows with the catalogue that it replaces, and writes its {@link History}. */
@@ -41,8 +41,8 @@ final class HistoryWriter {
     /** The first edition of each new row, in the order of the items' index. */
     private final char[] firstEditions;
 
-    /** Each row that only earlier editions have, in the order of the items' index: its offset in the replaced file above its range. */
-    private final long[] formerRows;
+    /** The rows that only earlier editions have, by their places in the replaced file's index of items. */
+    private final BitSet formerRows;
 
     /**
      * @param needed the ids of the replaced catalogue's editions to keep
@@ -68,12 +68,11 @@ final class HistoryWriter {
     }
 
     /** Walks through both indexes of items, which are sorted by hash. */
-    private long[] compare(Catalogue.Bytes newRows, long[] itemIndex) {
-        LongStream.Builder former = LongStream.builder();
+    private BitSet compare(Catalogue.Bytes newRows, long[] itemIndex) {
+        BitSet former = new BitSet(replaced.places());
         int next = 0;
         for (int place = 0; place < replaced.places(); place++) {
-            History.Range before = replaced.rangeAt(place);
-            History.Range range = new History.Range(keptBefore[before.first()], keptBefore[before.last() + 1] - 1);
+            History.Range range = rangeOfReplaced(place);
             if (range.last() < range.first()) {
                 continue;
             }
@@ -85,10 +84,16 @@ final class HistoryWriter {
             if (same >= 0) {
                 firstEditions[same] = (char) range.first();
             } else {
-                former.add(entry << Integer.SIZE | Integer.toUnsignedLong(range.packed()));
+                former.set(place);
             }
         }
-        return former.build().toArray();
+        return former;
+    }
+
+    /** Among the editions that are kept; empty if none of those has the row. */
+    private History.Range rangeOfReplaced(int place) {
+        History.Range before = replaced.rangeAt(place);
+        return new History.Range(keptBefore[before.first()], keptBefore[before.last() + 1] - 1);
     }
 
     /** The place of a new row that equals a replaced one and continues no other, or -1. */
@@ -111,7 +116,7 @@ final class HistoryWriter {
                         || earlierEditions().stream()
                                 .anyMatch(edition -> edition.columns().contains(column)))
                 .toList();
-        return new History.Size(earlierEditions().size(), past.formerRows + formerRows.length, indexed);
+        return new History.Size(earlierEditions().size(), past.formerRows + formerRows.cardinality(), indexed);
     }
 
     private List<History.Edition> earlierEditions() {
@@ -119,29 +124,32 @@ final class HistoryWriter {
     }
 
     long bytesOfFormerRows() {
-        return Arrays.stream(formerRows).map(row -> bytesOf(row).remaining()).sum();
+        return formerRows.stream()
+                .mapToLong(place -> bytesOf(place).remaining())
+                .sum();
     }
 
     void writeFormerRows(DataOutput out) throws IOException {
-        for (long row : formerRows) {
-            ByteBuffer stored = bytesOf(row);
+        for (int place = formerRows.nextSetBit(0); place >= 0; place = formerRows.nextSetBit(place + 1)) {
+            ByteBuffer stored = bytesOf(place);
             byte[] bytes = new byte[stored.remaining()];
             stored.get(bytes);
             out.write(bytes);
         }
     }
 
-    private ByteBuffer bytesOf(long formerRow) {
-        return replaced.bytesOfRow((int) (formerRow >> Integer.SIZE));
+    private ByteBuffer bytesOf(int place) {
+        return replaced.bytesOfRow((int) replaced.entry(0, place));
     }
 
     /** Takes the items' index of all rows. The new and the former ones each keep their order in it. */
     void writeTo(DataOutput out, long[] itemIndex, int firstFormerOffset) throws IOException {
         int newRow = 0;
-        int formerRow = 0;
+        PrimitiveIterator.OfInt formerPlaces = formerRows.stream().iterator();
         for (long entry : itemIndex) {
-            out.writeInt(
-                    (int) entry < firstFormerOffset ? rangeOfNew(newRow++).packed() : (int) formerRows[formerRow++]);
+            History.Range range =
+                    (int) entry < firstFormerOffset ? rangeOfNew(newRow++) : rangeOfReplaced(formerPlaces.nextInt());
+            out.writeInt(range.packed());
         }
         for (History.Edition edition : earlierEditions()) {
             edition.writeTo(out);

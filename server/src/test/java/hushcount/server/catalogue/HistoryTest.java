@@ -43,6 +43,22 @@ class HistoryTest {
     }
 
     @Test
+    void twelveMillionRecordsCanBeReplacedWithinAThirdOfTheHeapOfASmallNode() throws IOException {
+        int scale = 10_000;
+        List<List<String>> rows = IntStream.range(0, 12_000_000 / scale)
+                .mapToObj(row -> List.of("t" + row))
+                .toList();
+        Catalogue replaced = store(rows, Catalogue.EMPTY, Set.of());
+        try (CatalogueWriter writer = new CatalogueWriter(folder.resolve("next"), "track")) {
+            for (List<String> row : rows) {
+                writer.add(row);
+            }
+
+            assertThat(scale * writer.heapBytesToFinish(replaced)).isLessThan((1L << 30) / 3);
+        }
+    }
+
+    @Test
     void everyNeededEditionReadsAsItWasStored() throws IOException {
         storeAndCheckEditions(new Random(1), new LinkedHashMap<>());
     }
