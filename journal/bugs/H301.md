@@ -8,8 +8,8 @@
 
 **Fix.** A `per_key` that the cluster chose is lowered to what the rollup's rule allows. Only cases that threw have changed, and the ledgers and the noise both take a rollup's caps from that one method.
 
-**Left.** Any other exception in planning would still keep the leader from answering orders. None is known.
+At level 4 the plan spells that `per_key` out, since 4.0.0 could not read it otherwise. Any other exception in planning now shows in `status`, and the leader goes on taking orders.
 
 **Cost.** None.
 
-**Test.** `RollupCapsTest`.
+**Tests.** `RollupCapsTest`, `CapPlannerTest`, `DayPlannerTest.aFailureLeavesTheLeaderToTakeOrdersAndIsTriedAgain`.

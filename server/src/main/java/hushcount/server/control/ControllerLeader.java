@@ -245,7 +245,7 @@ final class ControllerLeader {
                         state().topology(),
                         nodeReports,
                         office.replica().status().members())
-                .addTo(clockWatch.addTo(status, clockKeepers()));
+                .addTo(clockWatch.addTo(days.addTo(status), clockKeepers()));
     }
 
     /** Lets a day's caps rise as they would have in the time that a test clock is about to skip. */

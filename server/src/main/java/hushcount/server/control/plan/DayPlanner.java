@@ -4,15 +4,21 @@ import hushcount.env.Environment;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.DayPlan;
 import hushcount.privacy.DaySecret;
+import hushcount.server.admin.Status;
 import hushcount.server.control.release.Calendar;
 import hushcount.server.control.state.ControllerState;
 import hushcount.server.view.View;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Puts the next day's plan together from its caps, known keys, prices and catalogue. One for each term, on its thread. */
 public final class DayPlanner {
+    private static final Logger LOG = LoggerFactory.getLogger(DayPlanner.class);
+
     /** After an outage, the counters may need this long before they can release what the plan is made from. */
     private static final Duration LONGEST_RESTART = Duration.ofMinutes(2);
 
@@ -22,6 +28,7 @@ public final class DayPlanner {
     private final CataloguePlanner catalogues;
     private final long termBeganNanos;
     private final int firstMinuteOfTerm;
+    private @Nullable RuntimeException failure;
 
     /** @param firstMinuteOfTerm the first minute that earlier leaders left unpublished */
     public DayPlanner(
@@ -40,6 +47,28 @@ public final class DayPlanner {
 
     /** For the first day that has no plan; empty while it is worth asking again. */
     public Optional<DayPlan> next(ControllerState state, long nowMillis) {
+        try {
+            Optional<DayPlan> plan = tryNext(state, nowMillis);
+            failure = null;
+            return plan;
+        } catch (RuntimeException e) {
+            // Every leader would fail alike, and none would then take the order that mends the settings.
+            if (failure == null) {
+                LOG.error("The next day cannot be planned", e);
+            }
+            failure = e;
+            return Optional.empty();
+        }
+    }
+
+    public Status addTo(Status status) {
+        return failure == null
+                ? status
+                : status.withProblem("the next day cannot be planned, and takes no events until it is (" + failure
+                        + "); take back the last change of the settings or the catalogue, and report this bug");
+    }
+
+    private Optional<DayPlan> tryNext(ControllerState state, long nowMillis) {
         if (catalogues.isAwaited(state) || awaitsRestart(state)) {
             return Optional.empty();
         }

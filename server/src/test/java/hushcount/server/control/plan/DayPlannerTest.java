@@ -46,6 +46,7 @@ class DayPlannerTest implements LocalFiles {
     private final PaperCluster cluster = new PaperCluster(3, 0);
     private long nanos;
     private boolean isLost;
+    private boolean isBroken;
 
     private final Environment env = (Environment) Proxy.newProxyInstance(
             getClass().getClassLoader(),
@@ -85,6 +86,17 @@ class DayPlannerTest implements LocalFiles {
 
         assertThat(problems()).anyMatch(problem -> problem.contains(WARNING));
         assertThat(plansWithin(Duration.ofSeconds(11))).isTrue();
+    }
+
+    @Test
+    void aFailureLeavesTheLeaderToTakeOrdersAndIsTriedAgain() {
+        storeCatalogueWithout("n1", "n2", "n3");
+        isLost = true;
+        isBroken = true;
+        assertThat(plansWithin(Duration.ofMinutes(1))).isFalse();
+
+        isBroken = false;
+        assertThat(plansWithin(Duration.ofMinutes(1))).isTrue();
     }
 
     @Test
@@ -156,6 +168,9 @@ class DayPlannerTest implements LocalFiles {
 
     @Override
     public Optional<CheckedFile> content(String id) {
+        if (isBroken) {
+            throw new IllegalStateException("a bug");
+        }
         return Optional.empty();
     }
 
