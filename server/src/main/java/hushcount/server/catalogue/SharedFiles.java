@@ -318,8 +318,7 @@ public final class SharedFiles implements LocalFiles, AutoCloseable {
     private static Need needOf(String id, View view) {
         StoredCatalogue stored = view.schedule().catalogue();
         boolean isCatalogue = (stored != null && stored.file().equals(id))
-                || view.schedule().days().stream()
-                        .anyMatch(day -> id.equals(day.plan().catalogue()));
+                || view.schedule().frozenCatalogues().contains(id);
         return isCatalogue ? Need.READS : Need.RELEASES;
     }
 

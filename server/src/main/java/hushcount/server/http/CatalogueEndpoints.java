@@ -21,8 +21,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Stores, describes and removes the catalogue. */
@@ -89,9 +87,7 @@ record CatalogueEndpoints(Releases releases, Access access, CatalogueStore store
             try (CatalogueWriter writer = new CatalogueWriter(file, field, store::requireRoom)) {
                 warnings.addAll(input.copy(body, writer));
                 View view = releases.freshView();
-                Set<String> countedWith = view.schedule().days().stream()
-                        .flatMap(day -> Stream.ofNullable(day.plan().catalogue()))
-                        .collect(Collectors.toSet());
+                Set<String> countedWith = view.schedule().frozenCatalogues();
                 Catalogue replaced = countedWith.isEmpty() ? Catalogue.EMPTY : storedIn(view);
                 exchange.reserve(writer.heapBytesToFinish(replaced));
                 writer.finish(replaced, countedWith);

@@ -10,8 +10,11 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -148,6 +151,13 @@ public record Schedule(
     public Schedule withLostDaysGivenUp() {
         return withDays(lost.first() == 0 ? firstMinute : firstPossibleMinute(), days)
                 .with(LostDays.NONE);
+    }
+
+    /** The files of the catalogues that its days are counted with. */
+    public Set<String> frozenCatalogues() {
+        return days.stream()
+                .flatMap(day -> Stream.ofNullable(day.plan().catalogue()))
+                .collect(Collectors.toSet());
     }
 
     /** Files of earlier days are to be deleted. */

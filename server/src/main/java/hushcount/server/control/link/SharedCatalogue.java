@@ -9,6 +9,7 @@ import hushcount.server.catalogue.SharedFiles;
 import hushcount.server.control.orders.Protocol;
 import hushcount.server.control.quorum.Quorum;
 import hushcount.server.store.DiskGuard;
+import hushcount.server.view.View;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -57,12 +58,16 @@ public record SharedCatalogue(SharedFiles files, ControllerLink controller, Disk
             throws IOException {
         Path path = files.draft();
         try {
+            View before = controller.freshView().join();
+            boolean expectsNoEditions = restoredFrom == null
+                    && !before.topology().roster().level().admitsRelease4()
+                    && before.schedule().frozenCatalogues().isEmpty();
             draft.writeTo(path);
             requireRoom(Files.size(path));
             String id = files.add(path);
             copyToController(id, SharedFiles.Need.READS);
             controller
-                    .store(new Protocol.NewCatalogue(operator, id, restoredFrom, ticket))
+                    .store(new Protocol.NewCatalogue(operator, id, restoredFrom, ticket, expectsNoEditions))
                     .join();
             // This node must read the new one from its answer on.
             controller.freshView().join();

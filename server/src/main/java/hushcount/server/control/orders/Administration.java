@@ -128,6 +128,11 @@ public record Administration(
         if (old != null && restored != null && !restored.isAfter(old.stored())) {
             return unchanged(Map.of());
         }
+        if (order.expectsNoEditions() && !state.schedule().frozenCatalogues().isEmpty()) {
+            throw new Refusal(
+                    409,
+                    "The catalogue was not stored, since a day was planned with the present one meanwhile. Send it again.");
+        }
         long afterOld = old == null ? 0 : old.stored().toEpochMilli() + 1;
         Instant stored = restored != null ? restored : Instant.ofEpochMilli(Math.max(nowMillis, afterOld));
         return new Decision(

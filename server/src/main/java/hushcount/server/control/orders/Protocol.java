@@ -1,6 +1,8 @@
 package hushcount.server.control.orders;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.admin.Ticket;
 import hushcount.server.identity.Token;
@@ -31,14 +33,21 @@ public final class Protocol {
 
     public record ControllerRestoration(Token caller, boolean keepOwnToken, ControllerBackup backup) {}
 
-    /** See {@link hushcount.server.catalogue.CatalogueStore#store}. Only a node that has shared the file may ask. */
+    /**
+     * See {@link hushcount.server.catalogue.CatalogueStore#store}. Only a node that has shared the file may ask.
+     *
+     * @param expectsNoEditions no plan named a catalogue when the file was begun, so it may have kept none; false at level 4
+     */
     public record NewCatalogue(
             String operator,
             String file,
             @Nullable Instant restoredFrom,
 
             @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
-            Ticket ticket) {}
+            Ticket ticket,
+
+            @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+            boolean expectsNoEditions) {}
 
     /** Only a node that has found these days whole in the object store may ask. */
     public record Offload(long scheduleVersion, Set<Integer> days) {}

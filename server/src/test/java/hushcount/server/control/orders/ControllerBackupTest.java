@@ -537,7 +537,7 @@ class ControllerBackupTest {
 
     private void store(String catalogue, Instant restoredFrom) {
         cluster.commit(new Administration(cluster.state, cluster.nodeReports, now, false, (_, _) -> Optional.empty())
-                .store(new Protocol.NewCatalogue("root", catalogue, restoredFrom, null))
+                .store(new Protocol.NewCatalogue("root", catalogue, restoredFrom, null, false))
                 .next());
     }
 

@@ -3,6 +3,7 @@ package hushcount.server.control.orders;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.formats.Json;
+import hushcount.privacy.DayPlan;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.admin.Ticket;
 import hushcount.server.control.PaperCluster;
@@ -52,6 +53,30 @@ class OrderEnvelopeTest {
                 .doesNotContain(Ticket.STALE);
     }
 
+    @Test
+    void ofTwoRacingUploadsTheOneThatCannotKnowTheOthersEditionIsRefused() {
+        var slow = new Protocol.NewCatalogue("root", "slow", null, ticket(), false);
+        deliver(new Protocol.NewCatalogue("root", "quick", null, ticket(), false));
+
+        assertThat(deliver(slow).status()).isEqualTo(Ticket.STALE);
+        assertThat(cluster.state.schedule().catalogue().file()).isEqualTo("quick");
+    }
+
+    @Test
+    void anUploadThatKeptNoEditionIsRefusedOnceADayIsPlannedWithOne() {
+        deliver(new Protocol.NewCatalogue("root", "first", null, ticket(), true));
+        var underWay = new Protocol.NewCatalogue("root", "second", null, ticket(), true);
+        DayPlan last = cluster.state.schedule().days().getLast().plan();
+        cluster.commit(Calendar.freeze(
+                        cluster.state,
+                        Long.MAX_VALUE,
+                        day -> Optional.of(new DayPlan(day, last.calibration(), last.secret()).withCatalogue("first")))
+                .orElseThrow());
+
+        assertThat(deliver(underWay).status()).isEqualTo(409);
+        assertThat(cluster.state.schedule().catalogue().file()).isEqualTo("first");
+    }
+
     private Record anyOrder(Random random) {
         String name = "token" + random.nextInt(3);
         return switch (random.nextInt(9)) {
@@ -63,7 +88,7 @@ class OrderEnvelopeTest {
             case 5 -> order(new AdminRequest.AddNode(PaperCluster.node(4 + random.nextInt(3), 0)));
             case 6 -> order(new AdminRequest.Drain("n" + (5 + random.nextInt(3))));
             case 7 -> order(new AdminRequest.DeclareMoved());
-            default -> new Protocol.NewCatalogue("root", "file" + random.nextInt(3), null, ticket());
+            default -> new Protocol.NewCatalogue("root", "file" + random.nextInt(3), null, ticket(), false);
         };
     }
 
