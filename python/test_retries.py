@@ -1,6 +1,7 @@
 """What the client sends, and sends again, against servers that give scripted answers."""
 
 import json
+import socket
 import ssl
 import subprocess
 import tempfile
@@ -74,6 +75,11 @@ class Retries(unittest.TestCase):
 
         self.assertEqual([verdict.may_have_counted for verdict in client.send(EVENTS[:2])], [True, False])
 
+    def test_an_event_that_turns_invalid_after_a_lost_try_may_have_counted(self) -> None:
+        [verdict] = self.client((504, {}), (207, results("invalid"))).send(EVENTS[:1])
+
+        self.assertTrue(verdict.may_have_counted)
+
     def test_giving_up_keeps_the_verdicts_so_far(self) -> None:
         partly = (503, results("counted", "retry", "retry"))
         for client in (self.client(partly, patience=0), self.client(partly, (401, {"detail": "revoked"}))):
@@ -131,6 +137,12 @@ class Retries(unittest.TestCase):
         client = hushcount.Client(f"http://{given}", "token")
 
         self.assertEqual([len(client.counts({"track": "t"})) for _ in range(2)], [0, 1])
+
+    def test_a_paused_node_is_left_before_the_patience_runs_out(self) -> None:
+        with socket.create_server(("127.0.0.1", 0)) as paused:
+            urls = [f"http://127.0.0.1:{paused.getsockname()[1]}", "http://" + self.serve((200, {"rows": [{}]}))]
+
+            self.assertEqual(len(hushcount.Client(urls, "token", patience=59).counts({})), 1)
 
     def test_a_bad_certificate_stops_it_only_if_every_node_has_one(self) -> None:
         with tempfile.TemporaryDirectory() as folder:

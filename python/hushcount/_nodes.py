@@ -4,16 +4,18 @@ import http.client
 import json
 import random
 import re
+import socket
 import ssl
 import threading
 import time
 from collections.abc import Iterator, Sequence
-from contextlib import suppress
+from contextlib import closing, suppress
 from dataclasses import dataclass
 from typing import Any
 from urllib.parse import SplitResult, urlsplit
 
 _CONNECT_SECONDS = 3
+_BETWEEN_PROBES_SECONDS = 2
 _FIRST_PAUSE_SECONDS = 0.1
 _LONGEST_PAUSE_SECONDS = 2.0
 # A proxy answers 502 or 504 while its node is away. 0 stands for no answer.
@@ -113,14 +115,12 @@ class Nodes:
             self._in_turn = [url for url in dict.fromkeys(self._in_turn + known) if url in known]
 
     def _exchange(self, url: SplitResult, path: str, body: bytes | None, content_type: str, timeout: float) -> Answer:
-        connection = (
-            http.client.HTTPSConnection(url.netloc, timeout=_CONNECT_SECONDS, context=self._tls)
-            if url.scheme == "https"
-            else http.client.HTTPConnection(url.netloc, timeout=_CONNECT_SECONDS)
-        )
+        connection = self._connection_to(url)
+        done = threading.Event()
         try:
             connection.connect()
             connection.sock.settimeout(timeout)
+            threading.Thread(target=self._hang_up_if_paused, args=(url, connection.sock, done), daemon=True).start()
             headers = {
                 "Authorization": f"Bearer {self._token}",
                 "Content-Type": content_type,
@@ -136,7 +136,29 @@ class Nodes:
             wait = response.headers.get("Retry-After", "")
             return Answer(response.status, json.loads(response.read()), int(wait) if wait.isdecimal() else 0)
         finally:
+            done.set()
             connection.close()
+
+    def _hang_up_if_paused(self, url: SplitResult, link: socket.socket, done: threading.Event) -> None:
+        """The system takes connections for a paused node, which only a probe tells from one that works on a request."""
+        while not done.wait(_BETWEEN_PROBES_SECONDS):
+            others = [other for other in self._in_turn if other != url]
+            if others and not self._shows_life(url) and any(map(self._shows_life, others)):
+                with suppress(OSError):
+                    # A TLS socket's own method would drop its state under the thread that reads it.
+                    socket.socket.shutdown(link, socket.SHUT_RDWR)
+
+    def _shows_life(self, url: SplitResult) -> bool:
+        with suppress(OSError, http.client.HTTPException), closing(self._connection_to(url)) as probe:
+            probe.request("GET", url.path.rstrip("/") + "/healthz")
+            probe.getresponse().close()
+            return True
+        return False
+
+    def _connection_to(self, url: SplitResult) -> http.client.HTTPConnection:
+        if url.scheme == "https":
+            return http.client.HTTPSConnection(url.netloc, timeout=_CONNECT_SECONDS, context=self._tls)
+        return http.client.HTTPConnection(url.netloc, timeout=_CONNECT_SECONDS)
 
 
 def _write(connection: http.client.HTTPConnection, path: str, body: bytes | None, headers: dict[str, str]) -> None:
