@@ -34,10 +34,9 @@ public record FileSource(Path file) {
     public void sendTo(Destination destination, RowRules rules) {
         Row row = new Row(rules.fields());
         String name = isStandardInput() ? "stdin" : file.toString();
-        try (InputStream raw = openRaw();
-                PipeInput pipe = new PipeInput(raw, destination);
-                InputStream in = inflated(pipe)) {
-            EventReader reader = EventReader.open(in, rules.format(), rules.layout(row.fields()), pipe);
+        try (InputStream in = openAfter(destination);
+                PipeInput pipe = new PipeInput(in, destination)) {
+            EventReader reader = EventReader.open(pipe, rules.format(), rules.layout(row.fields()), pipe);
             if (rules.followsCluster()) {
                 reader.allowAbsentFields();
             }
@@ -71,6 +70,12 @@ public record FileSource(Path file) {
     public InputStream open() throws IOException {
         requireReadable();
         return inflated(openRaw());
+    }
+
+    /** The rows of earlier files must not wait for a pipe's first bytes. */
+    private InputStream openAfter(Destination earlierRows) throws IOException {
+        var _ = earlierRows.flush();
+        return open();
     }
 
     private InputStream openRaw() throws IOException {

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -71,6 +72,15 @@ class OpenPipeTest implements Destination {
     void aFewRowsThatEndWithASeparatorAreNotHeldBack() throws Exception {
         open(new LayoutOptions());
         write(HEADER + "\ne,u,@,a,\ne,u,@,b,\n");
+        awaitRows("a", "b");
+    }
+
+    @Test
+    void norAreTheyInGzip() throws Exception {
+        open(new LayoutOptions());
+        pipe = new GZIPOutputStream(pipe, /* syncFlush= */ true);
+        write(HEADER + "\ne,u,@,a,\ne,u,@,b,\n");
+        pipe.flush();
         awaitRows("a", "b");
     }
 

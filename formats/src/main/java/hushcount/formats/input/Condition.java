@@ -34,7 +34,8 @@ public final class Condition {
     /** A missing or null value is taken as empty. */
     boolean holdsFor(Value value) {
         for (byte[] listed : values) {
-            if (Arrays.equals(listed, 0, listed.length, value.bytes, 0, Math.max(value.length, 0))) {
+            if ((listed.length == 0 && value.spellsNull)
+                    || Arrays.equals(listed, 0, listed.length, value.bytes, 0, Math.max(value.length, 0))) {
                 return wanted;
             }
         }

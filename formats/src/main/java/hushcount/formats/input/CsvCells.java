@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class CsvCells {
     private static final byte[] DATABASE_NULL = "\\N".getBytes(UTF_8);
+    private static final byte[][] SQL_NULLS = {"NULL".getBytes(UTF_8), "null".getBytes(UTF_8)};
     private static final byte[][] NULL_WORDS = Stream.of(
                     "NULL", "null", "(null)", "None", "NaN", "nan", "NA", "<NA>", "NaT", "N/A", "#N/A", "undefined")
             .map(word -> word.getBytes(UTF_8))
@@ -41,6 +42,11 @@ final class CsvCells {
                 : null;
     }
 
+    /** Outside an id, only a database's own spellings count. */
+    static boolean spellsNull(Value value, boolean quoted, boolean isId) {
+        return !quoted && (is(value, DATABASE_NULL) || (isId ? isNullWord(value) : isAny(value, SQL_NULLS)));
+    }
+
     /** For a value that may be empty. Taken as text, a dump's nulls would be an artist named NULL, and a large one. */
     static void emptyIfNull(Value value, boolean quoted) {
         value.wasNullWord = !quoted && isNullWord(value);
@@ -50,7 +56,11 @@ final class CsvCells {
     }
 
     private static boolean isNullWord(Value value) {
-        for (byte[] word : NULL_WORDS) {
+        return isAny(value, NULL_WORDS);
+    }
+
+    private static boolean isAny(Value value, byte[][] words) {
+        for (byte[] word : words) {
             if (is(value, word)) {
                 return true;
             }

@@ -91,6 +91,18 @@ final class CsvHeader {
                                 .count();
     }
 
+    /** Whether a line is a row of so many cells, whose last one runs into the first name of a header unlike this one. */
+    boolean isOtherHeaderAfterRow(String line, int rowCells, EventLayout layout) {
+        List<String> rest = splitAtAnySeparator(line).stream()
+                .skip(rowCells)
+                .map(CsvHeader::folded)
+                .toList();
+        List<String> own = names.stream().skip(1).map(CsvHeader::folded).toList();
+        return namedSources(rest, layout) >= Math.max(2, layout.sources().size() - 1)
+                && !rest.subList(Math.max(0, rest.size() - own.size()), rest.size())
+                        .equals(own);
+    }
+
     boolean isRead(int column) {
         return Arrays.stream(columnOfSource).anyMatch(read -> read == column);
     }

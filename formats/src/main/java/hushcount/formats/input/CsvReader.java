@@ -44,6 +44,8 @@ final class CsvReader implements EventReader {
     /** The cells that a row may have, with the empty ones at its end; 0 until the first row. */
     private int width;
 
+    private boolean isWidthOfSeveralRows;
+
     private long line = 1;
     private boolean rowInUse;
     private boolean mayLackFields;
@@ -139,14 +141,16 @@ final class CsvReader implements EventReader {
     @Override
     public RecordParser recordParser() {
         byte[] above = headerText;
+        int usualWidth = width;
         return (record, other) -> {
             ByteArrayOutputStream file = new ByteArrayOutputStream();
             file.writeBytes(above);
             file.write('\n');
             file.writeBytes(record);
-            ParsedEvent again = new CsvReader(
-                            Input.of(new ByteArrayInputStream(file.toByteArray()), Arrivals.CERTAIN), other)
-                    .next();
+            CsvReader reader =
+                    new CsvReader(Input.of(new ByteArrayInputStream(file.toByteArray()), Arrivals.CERTAIN), other);
+            reader.width = usualWidth;
+            ParsedEvent again = reader.next();
             if (again == null) {
                 throw new BadInputException("the row reads like a header");
             }
@@ -172,11 +176,18 @@ final class CsvReader implements EventReader {
             if (fault == null && row.filledCells() == 0) {
                 continue;
             }
-            if (fault == null && width == 0 && row.width() >= headerCells) {
-                width = usualWidth();
+            if (fault == null && row.width() >= headerCells) {
+                learnWidth();
             }
             fault = fault != null ? fault : shapeFault(header);
             readRow(header, fault);
+            if (fault != null
+                    && line > lastDoubtfulLine
+                    && header.isOtherHeaderAfterRow(row.text(), headerCells, layout)) {
+                throw new BadInputException(
+                        "line " + line + " holds a row and then another header; of files that are joined,"
+                                + " each must end with a line end");
+            }
             // A header has no valid time, so a good event need not be asked.
             if ((event.problem() == null && !event.isSkipped() && !layout.listsKeys())
                     || !isHeader(header, fault == null)) {
@@ -215,7 +226,12 @@ final class CsvReader implements EventReader {
     }
 
     /** Some programs end every row with a separator, but not the header. One row alone proves no such habit. */
-    private int usualWidth() throws IOException {
+    private void learnWidth() throws IOException {
+        isWidthOfSeveralRows = width > 0;
+        width = width > 0 ? Math.min(width, row.width()) : leastWidthAhead();
+    }
+
+    private int leastWidthAhead() throws IOException {
         int least = row.width();
         for (int rows = 1; rows < ROWS_THAT_SHOW_THE_WIDTH && least > headerCells; rows++) {
             int next = row.length() + 1;
@@ -225,7 +241,10 @@ final class CsvReader implements EventReader {
             if (!input.comesSoon(next) || input.at(next) < 0 || row.scan(next, separator, headerCells) != null) {
                 break;
             }
-            least = row.width() < headerCells || row.filledCells() == 0 ? least : Math.min(least, row.width());
+            if (row.width() >= headerCells && row.filledCells() > 0) {
+                least = Math.min(least, row.width());
+                isWidthOfSeveralRows = true;
+            }
         }
         row.scan(0, separator, headerCells);
         return least;
@@ -241,7 +260,9 @@ final class CsvReader implements EventReader {
         if (line <= lastDoubtfulLine) {
             return doubt;
         }
-        boolean tooWide = row.width() > Math.max(width, headerCells);
+        // Moved columns end in empty cells only if the last column may be empty.
+        boolean mayEndInSeparator = isWidthOfSeveralRows || columns.isRead(columns.namedColumns() - 1);
+        boolean tooWide = row.width() > (mayEndInSeparator ? Math.max(width, headerCells) : headerCells);
         if (row.cells() < columns.namedColumns() || tooWide) {
             return "the row has %d cells, and the header %d%s"
                     .formatted(
@@ -309,7 +330,7 @@ final class CsvReader implements EventReader {
                 } else if (layout.isFreeText(source)) {
                     CsvCells.emptyIfNull(value, row.isQuoted(columns.columnOf(source)));
                 }
-                String cellFault = cellFault(columns, source, value);
+                String cellFault = checkCell(columns, source, value);
                 if (cellFault != null) {
                     event.refuse(source, cellFault);
                 }
@@ -319,20 +340,25 @@ final class CsvReader implements EventReader {
         event.setRaw(input.bytes(), input.start(), input.start() + row.length());
     }
 
-    private @Nullable String cellFault(CsvHeader columns, int source, Value value) {
+    private @Nullable String checkCell(CsvHeader columns, int source, Value value) {
         if (value.length > ParsedEvent.MOST_VALUE_BYTES) {
             return null;
         }
         if (!EventRules.isWellFormed(value.bytes, 0, value.length)) {
             return "is not valid UTF-8; save the file as CSV UTF-8";
         }
-        if (event.isTime(source) || layout.mayBeEmpty(source) || (layout.listsKeys() && columns.isOfCounts())) {
+        if (layout.mayBeEmpty(source) || (layout.listsKeys() && columns.isOfCounts())) {
             return null;
         }
         boolean quoted = row.isQuoted(columns.columnOf(source));
         boolean isUser = layout.mayHold(source, EventLayout.USER_PART);
+        boolean isId = isUser || layout.mayHold(source, EventLayout.ID_PART);
+        value.spellsNull = CsvCells.spellsNull(value, quoted, isId);
+        if (event.isTime(source)) {
+            return value.spellsNull ? "is null" : null;
+        }
         String fault = CsvCells.checkAny(value, quoted);
-        if (fault == null && (layout.mayHold(source, EventLayout.ID_PART) || isUser)) {
+        if (fault == null && isId) {
             fault = CsvCells.checkId(value, quoted);
         }
         if (fault == null && isUser) {

@@ -10,6 +10,8 @@ import java.util.zip.ZipException;
 /** Compressed input. The JDK takes anything unreadable after a gzip member for the end, which would drop events. */
 public final class GzipInput extends GZIPInputStream {
     private static final int TRAILER_BYTES = 8;
+    /** Above what a trailer, a usual header and a block's code tables take together. */
+    private static final int MOST_BYTES_WITHOUT_CONTENT = 1024;
 
     private final Counted compressed;
     private long filledBytes;
@@ -44,6 +46,12 @@ public final class GzipInput extends GZIPInputStream {
         } catch (EOFException e) {
             throw cutShort();
         }
+    }
+
+    /** The JDK promises a byte until the end, though a pipe may have none for hours. */
+    @Override
+    public int available() throws IOException {
+        return (long) inf.getRemaining() + compressed.available() > MOST_BYTES_WITHOUT_CONTENT ? 1 : 0;
     }
 
     /** The JDK's own has no message. */

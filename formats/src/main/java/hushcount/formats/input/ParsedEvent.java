@@ -6,6 +6,7 @@ import hushcount.wire.EventRules;
 import java.time.DateTimeException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The record just read: an event, or the reason why it is none. It is overwritten by the next record. */
@@ -23,6 +24,8 @@ public final class ParsedEvent {
         List<String> items = List.of();
         /** Whether it is empty because the input had a word such as NULL. */
         boolean wasNullWord;
+        /** Whether its text is how CSV writes a null. A fault then says so, and counts only if no other source stands in. */
+        boolean spellsNull;
 
         private @Nullable String fault;
 
@@ -136,6 +139,7 @@ public final class ParsedEvent {
             value.fault = null;
             value.items = List.of();
             value.wasNullWord = false;
+            value.spellsNull = false;
         }
     }
 
@@ -196,7 +200,7 @@ public final class ParsedEvent {
     void finish() {
         for (int i = 0; i < layout.conditionSources.length; i++) {
             int source = layout.conditionSources[i];
-            String fault = values[source].fault;
+            String fault = values[source].spellsNull ? null : values[source].fault;
             if (fault != null) {
                 fail(source, fault);
             }
@@ -228,6 +232,9 @@ public final class ParsedEvent {
     private int choose(int[] sources) {
         for (int source : sources) {
             Value value = values[source];
+            if (value.fault != null && value.spellsNull) {
+                continue;
+            }
             if (value.fault != null) {
                 fail(source, value.fault);
                 return source;
@@ -245,7 +252,8 @@ public final class ParsedEvent {
         }
         int length = values[first].length;
         missingSource = problem == null && length == MISSING ? first : missingSource;
-        fail(first, length == MISSING ? "is missing" : length == NULL ? "is null" : "is empty");
+        String absence = length == MISSING ? "is missing" : length == NULL ? "is null" : "is empty";
+        fail(first, Objects.requireNonNullElse(values[first].fault, absence));
         return first;
     }
 

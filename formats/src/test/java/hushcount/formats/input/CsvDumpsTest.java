@@ -1,0 +1,79 @@
+package hushcount.formats.input;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** CSV as databases, careless writers and {@code cat} leave it. */
+class CsvDumpsTest {
+    private static final EventLayout PLAIN = EventLayout.standard(List.of("track", "region"));
+
+    @Test
+    void aNullGivesWayToAFallback() throws IOException {
+        Map<String, List<String>> names = Map.of("user", List.of("user", "guest"), "time", List.of("time", "seen"));
+
+        assertThat(tracks(layout(names, List.of()), """
+                        event_id,user,guest,time,seen,track
+                        e,\\N,g,@,,a
+                        e,NULL,g,NULL,@,b
+                        e,None,\\N,@,,c
+                        e,42.0,g,@,,d
+                        """)).containsExactly("a", "b", "invalid", "invalid");
+    }
+
+    @Test
+    void aNullMeetsAConditionAsAnEmptyValueButNamibiaDoesNot() throws IOException {
+        String rows = "event_id,user,time,track,ban\ne,u,@,a,\\N\ne,u,@,b,NULL\ne,u,@,c,\"NULL\"\ne,u,@,d,NA\n";
+
+        assertThat(tracks(layout(Map.of(), List.of(Condition.oneOf("ban", List.of("")))), rows))
+                .containsExactly("a", "b");
+        assertThat(tracks(layout(Map.of(), List.of(Condition.oneOf("ban", List.of("NULL")))), rows))
+                .containsExactly("b", "c");
+    }
+
+    @Test
+    void oneRowProvesNoHabitOfEndingInASeparatorAndANarrowerOneEndsIt() throws IOException {
+        String header = "event_id,user,time,track,region,playlist\n";
+        String moved = "e,u,@,Hello, World,US,\n";
+
+        assertThat(tracks(PLAIN, header + moved)).containsExactly("invalid");
+        assertThat(tracks(PLAIN, header + "e,u,@,a,US,,\n".repeat(20) + "e,u,@,b,US,\n" + moved))
+                .endsWith("a", "b", "invalid");
+        assertThat(tracks(PLAIN, "event_id,user,time,track,region\ne,u,@,a,US,\n"))
+                .containsExactly("a");
+    }
+
+    @Test
+    void aHeaderOnTheLineOfARowFailsTheInputIfItIsAnotherHeader() throws IOException {
+        String first = "event_id,user,time,track,region\ne,u,@,a,US";
+
+        assertThat(tracks(PLAIN, first + first)).containsExactly("invalid", "a");
+        assertThatIOException()
+                .isThrownBy(() -> tracks(PLAIN, first + "event_id,user,time,region,track\ne,u,@,US,b"))
+                .withMessageContaining("line 2 holds a row and then another header");
+    }
+
+    private static EventLayout layout(Map<String, List<String>> names, List<Condition> conditions) {
+        return new EventLayout(List.of("track"), names, conditions, TimeFormat.RFC_3339, true);
+    }
+
+    /** Of the rows that are not skipped. An @ stands for a time. */
+    private static List<String> tracks(EventLayout layout, String csv) throws IOException {
+        byte[] file = csv.replace("@", EventReaderTest.TIME).getBytes(UTF_8);
+        EventReader reader = EventReader.open(new ByteArrayInputStream(file), null, layout, Arrivals.CERTAIN);
+        List<String> tracks = new ArrayList<>();
+        for (ParsedEvent event = reader.next(); event != null; event = reader.next()) {
+            if (!event.isSkipped()) {
+                tracks.add(event.problem() != null ? "invalid" : event.field(0).toString());
+            }
+        }
+        return tracks;
+    }
+}

@@ -1,0 +1,13 @@
+# A326: a lone CSV row with moved columns counted under a wrong key
+
+**Found by** a model that tested the clients and connectors, and had not written them.
+
+**How it showed.** `Hello, World` without quotes counted in the region ` World`, if the last column was empty and the row was alone in its request, or first in a slow pipe.
+
+**Cause.** Rows may all end in a spare separator. One row was enough to show that habit, and it then held for good.
+
+**Fix.** The habit takes two rows, unless the last column is one that is read. Any narrower row ends it.
+
+**Cost.** A sound lone row with a spare separator after an unread column is refused. If all rows so far are too wide alike, and there are two or more, they still pass for that habit.
+
+**Test.** `CsvDumpsTest.oneRowProvesNoHabitOfEndingInASeparatorAndANarrowerOneEndsIt`.
