@@ -11,7 +11,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.CommitFailedException;
 import org.apache.kafka.clients.consumer.Consumer;
@@ -34,23 +33,16 @@ final class GroupOffsets implements ConsumerRebalanceListener {
     private final TopicIdentity topic;
     private final Positions positions;
     private final Bookmark bookmark;
-    private final Function<Set<TopicPartition>, Map<TopicPartition, Long>> formerOffsets;
     private final Refusals refusals;
     private String announcedTopicId = "";
     private boolean assigned;
 
     GroupOffsets(
-            Consumer<?, ?> consumer,
-            TopicIdentity topic,
-            Positions positions,
-            Bookmark bookmark,
-            Function<Set<TopicPartition>, Map<TopicPartition, Long>> formerOffsets,
-            Refusals refusals) {
+            Consumer<?, ?> consumer, TopicIdentity topic, Positions positions, Bookmark bookmark, Refusals refusals) {
         this.consumer = consumer;
         this.topic = topic;
         this.positions = positions;
         this.bookmark = bookmark;
-        this.formerOffsets = formerOffsets;
         this.refusals = refusals;
     }
 
@@ -71,7 +63,7 @@ final class GroupOffsets implements ConsumerRebalanceListener {
         if (unread.filter(Map::isEmpty).isPresent()) {
             announceNewTopic();
         }
-        return positions.firstOffsets(consumer.beginningOffsets(partitions), committed.values(), unread, formerOffsets);
+        return positions.firstOffsets(consumer.beginningOffsets(partitions), committed.values(), unread);
     }
 
     /**

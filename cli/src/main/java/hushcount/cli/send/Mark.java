@@ -8,7 +8,7 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The metadata of a connector's commits, which tells them from those of 2.0.0. An offset that is held back also says how
+ * The metadata of a connector's commits, which tells them from those of Kafka's tools. An offset that is held back also says how
  * far its options have read, so that records which Kafka deletes after that are not taken for unread.
  *
  * @param options a digest of those that decide whether a record is an event

@@ -52,23 +52,18 @@ final class Positions {
      *
      * @param earliest the first offset that Kafka has of each of those partitions
      * @param others the group's offsets in the other partitions
-     * @param inherited where a new group begins, if not at the earliest offset
      */
     Map<TopicPartition, OffsetAndMetadata> firstOffsets(
             Map<TopicPartition, Long> earliest,
             Collection<OffsetAndMetadata> others,
-            Optional<Map<Integer, Long>> bookmark,
-            Function<Set<TopicPartition>, Map<TopicPartition, Long>> inherited) {
+            Optional<Map<Integer, Long>> bookmark) {
         Map<TopicPartition, Long> offsets = new HashMap<>(earliest);
         if (bookmark.isPresent()) {
             // What is still there is read again, since deleting a group's offsets is how operators ask for that.
             offsets.replaceAll(
                     (partition, first) -> Math.min(first, bookmark.get().getOrDefault(partition.partition(), 0L)));
-        } else {
-            if (isTopicNew || others.stream().anyMatch(Mark::isOn)) {
-                offsets.replaceAll((_, _) -> 0L);
-            }
-            offsets.putAll(inherited.apply(earliest.keySet()));
+        } else if (isTopicNew || others.stream().anyMatch(Mark::isOn)) {
+            offsets.replaceAll((_, _) -> 0L);
         }
         Map<TopicPartition, OffsetAndMetadata> first = new HashMap<>();
         offsets.forEach((partition, offset) -> first.put(partition, Mark.plain(new OffsetAndMetadata(offset))));

@@ -159,7 +159,7 @@ public final class SendCommand implements Callable<Integer> {
     private ConsumerGroup group(TopicOptions options, Kafka kafka) throws IOException {
         String chosen = options.group != null ? options.group : kafka.property("group.id", "");
         if (!chosen.isEmpty()) {
-            return ConsumerGroup.named(chosen);
+            return new ConsumerGroup(chosen);
         }
         String cluster = connection
                 .api(Role.INGEST)

@@ -44,6 +44,9 @@ final class TopicOptions extends KafkaOptions {
     @Nullable
     String refusedTopic;
 
+    @Option(names = "--unique-keys", description = "Read a compacted topic, in which no two events have the same key.")
+    boolean uniqueKeys;
+
     @Option(names = "--until-end", description = "Stop at the end that the topic had at the start.")
     boolean untilEnd;
 }

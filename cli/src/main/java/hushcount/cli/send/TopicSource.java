@@ -2,6 +2,7 @@ package hushcount.cli.send;
 
 import hushcount.cli.api.Api;
 import hushcount.cli.api.Deadline;
+import hushcount.cli.api.Failure;
 import hushcount.cli.kafka.Kafka;
 import java.io.IOException;
 import java.time.Duration;
@@ -16,6 +17,7 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.AuthorizationException;
 
 /** Reads a topic of events. A dry run starts at the group's offsets, but never joins it. */
 final class TopicSource implements Source {
@@ -59,6 +61,7 @@ final class TopicSource implements Source {
             // The first contact, which names a missing topic or login better than the admin would.
             kafka.partitions(consumer, options.topic());
             TopicIdentity topic = TopicIdentity.of(admin, options.topic());
+            refuseCompaction(admin);
             try (ClusterBookmark bookmark = new ClusterBookmark(api, group.name(), topic)) {
                 Run run = new Run(consumer, topic, bookmark, destination);
                 if (records.areCommitted()) {
@@ -70,6 +73,20 @@ final class TopicSource implements Source {
         } finally {
             admin.close(Duration.ZERO);
             stopped = true;
+        }
+    }
+
+    /** The holes that compaction leaves cannot be told from those of transactions, so no gap would show. */
+    private void refuseCompaction(Admin admin) {
+        try {
+            if (!options.uniqueKeys && Kafka.isCompacted(admin, options.topic())) {
+                throw new Failure(
+                        "the topic's cleanup.policy has 'compact', so Kafka may delete records before they are"
+                                + " read, and leave no trace. Set it to 'delete', or give --unique-keys if no two events share a key.");
+            }
+        } catch (AuthorizationException e) {
+            Progress.note(
+                    "This login may not read the topic's settings. If the topic is compacted, records can be lost unseen.");
         }
     }
 
@@ -88,13 +105,7 @@ final class TopicSource implements Source {
             this.consumer = consumer;
             this.topic = topic;
             this.bookmark = bookmark;
-            offsets = new GroupOffsets(
-                    consumer,
-                    topic,
-                    positions,
-                    bookmark,
-                    partitions -> group.formerOffsets(kafka, partitions),
-                    refusals);
+            offsets = new GroupOffsets(consumer, topic, positions, bookmark, refusals);
             reader = new TopicReader(consumer, offsets, positions, records, destination);
             ends = presentEnds();
             topicIdOfEnds = topic.id();

@@ -156,8 +156,7 @@ class CommitReasonsTest {
                 var identity = new TopicIdentity(ModelTopic.NAME, "kafka", _ -> new Uuid(1, topic.generation));
                 Positions positions = new Positions(new Mark(wantedKind));
                 bookmark.belongTo(identity);
-                offsets =
-                        new GroupOffsets(member, identity, positions, bookmark, _ -> Map.of(), new RefusalSamples(""));
+                offsets = new GroupOffsets(member, identity, positions, bookmark, new RefusalSamples(""));
                 reader = new TopicReader(member, offsets, positions, new TopicRecords(rules, true), this);
             }
 

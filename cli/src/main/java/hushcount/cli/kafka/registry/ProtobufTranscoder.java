@@ -13,6 +13,7 @@ import com.google.protobuf.DynamicMessage;
 import com.google.protobuf.Message;
 import com.google.protobuf.StructProto;
 import com.google.protobuf.TimestampProto;
+import com.google.protobuf.Value;
 import com.google.protobuf.WrappersProto;
 import com.google.protobuf.util.JsonFormat;
 import hushcount.formats.input.Wanted;
@@ -34,6 +35,8 @@ final class ProtobufTranscoder implements Transcoder {
             .preservingProtoFieldNames()
             .alwaysPrintFieldsWithNoPresence()
             .omittingInsignificantWhitespace();
+
+    private static final double FIRST_INEXACT_DOUBLE = 0x1p53;
 
     private final FileDescriptor file;
     private final Map<Selection, Optional<PlainMessages>> shortCuts = new ConcurrentHashMap<>();
@@ -84,7 +87,7 @@ final class ProtobufTranscoder implements Transcoder {
         for (Descriptor type : types) {
             if (types.size() == 1 || ProtoPruner.fits(type, message)) {
                 Message read = DynamicMessage.parseFrom(type, ProtoPruner.prune(type, message, wanted));
-                readings.add(PRINTER.print(withDefaults(read)));
+                readings.add(PRINTER.print(forPrinting(read)));
             }
         }
         if (readings.size() > 1) {
@@ -126,20 +129,34 @@ final class ProtobufTranscoder implements Transcoder {
     }
 
     /** The printer leaves out a proto2 field that is unset, even if the schema gives it a value. */
-    private static Message withDefaults(Message message) {
+    private static Message forPrinting(Message message) {
         Message.Builder filled = message.toBuilder();
         for (FieldDescriptor field : message.getDescriptorForType().getFields()) {
             boolean nests = field.getType() == FieldDescriptor.Type.MESSAGE;
             if (field.isRepeated()) {
                 for (int item = 0; nests && item < message.getRepeatedFieldCount(field); item++) {
-                    filled.setRepeatedField(field, item, withDefaults((Message) message.getRepeatedField(field, item)));
+                    filled.setRepeatedField(field, item, forPrinting((Message) message.getRepeatedField(field, item)));
                 }
             } else if (nests && message.hasField(field)) {
-                filled.setField(field, withDefaults((Message) message.getField(field)));
+                filled.setField(field, forPrinting((Message) message.getField(field)));
             } else if (field.hasDefaultValue() && field.getContainingOneof() == null) {
                 filled.setField(field, message.getField(field));
             }
         }
+        if (message.getDescriptorForType().equals(Value.getDescriptor())) {
+            spellWholeNumber(filled);
+        }
         return filled.build();
+    }
+
+    /** A Struct has only doubles, and the printer would write the id 77 as 77.0. */
+    private static void spellWholeNumber(Message.Builder value) {
+        FieldDescriptor field = Value.getDescriptor().findFieldByNumber(Value.NUMBER_VALUE_FIELD_NUMBER);
+        double number = (Double) value.getField(field);
+        if (value.hasField(field) && number == Math.rint(number) && Math.abs(number) < FIRST_INEXACT_DOUBLE) {
+            value.setField(
+                    Value.getDescriptor().findFieldByNumber(Value.STRING_VALUE_FIELD_NUMBER),
+                    Long.toString((long) number));
+        }
     }
 }

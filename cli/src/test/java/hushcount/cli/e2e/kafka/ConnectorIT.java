@@ -490,16 +490,25 @@ class ConnectorIT {
     }
 
     @Test
-    void aConnectorWithConditionsGoesOnWhereRelease2Stopped() {
-        create("upgraded", 1);
-        produce("upgraded", n -> play("a" + n, EVE, ""));
+    void aNewGroupWithConditionsIgnoresTheOffsetsThatWereSetForAnother() {
+        create("preset", 1);
+        produce("preset", n -> play("a" + n, EVE, ""));
         join(admin.alterConsumerGroupOffsets(
                         "hushcount-" + cluster.api(Role.OPERATOR).status().cluster(),
-                        Map.of(new TopicPartition("upgraded", 0), new OffsetAndMetadata(150)))
+                        Map.of(new TopicPartition("preset", 0), new OffsetAndMetadata(150)))
                 .all());
 
-        assertThat(inDefaultGroup("upgraded", "--where track=t").get("counted").asInt())
-                .isEqualTo(PLAYS - 150);
+        assertThat(inDefaultGroup("preset", "--where track=t").get("counted").asInt())
+                .isEqualTo(PLAYS);
+    }
+
+    @Test
+    void aCompactedTopicIsReadOnlyIfItsKeysAreSaidToBeUnique() {
+        NewTopic topic = new NewTopic("keyed", 1, (short) 1).configs(Map.of("cleanup.policy", "compact,delete"));
+        join(admin.createTopics(List.of(topic)).all());
+
+        send("keyed", "--until-end").finish().failsWith("cleanup.policy", "--unique-keys");
+        send("keyed", "--until-end --unique-keys").finish().ok();
     }
 
     private JsonNode inDefaultGroup(String topic, String options) {

@@ -14,6 +14,8 @@ import com.google.protobuf.Struct;
 import com.google.protobuf.TextFormat;
 import com.google.protobuf.UnknownFieldSet;
 import com.google.protobuf.Value;
+import com.google.protobuf.util.Structs;
+import com.google.protobuf.util.Values;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import hushcount.fixtures.Eventually;
@@ -106,6 +108,17 @@ class RegistryRecordsTest {
 
         assertThat(read(schema, play, "track")).isEqualTo("t");
         assertThat(read(schema, play, "loose.tags.1")).isEqualTo("live");
+    }
+
+    @Test
+    void aWholeNumberInAStructIsItsDigitsUnlessItMayBeRounded() throws IOException {
+        int schema = proto3("message Play { google.protobuf.Struct loose = 1; }");
+        Struct loose = Structs.of("track", Values.of(123_456_789), "half", Values.of(0.5), "huge", Values.of(0x1p53));
+        ByteString play = FIRST_TYPE.concat(field(1, loose.toByteString()));
+
+        assertThat(read(schema, play, "loose.track")).isEqualTo("123456789");
+        assertThat(read(schema, play, "loose.half")).contains("must be text or an integer");
+        assertThat(read(schema, play, "loose.huge")).contains("must be text or an integer");
     }
 
     @Test
