@@ -18,6 +18,6 @@ A group without offsets starts at the lesser of its bookmark and the partition's
 
 A review found that the bookmarks' order went by the saving node's clock alone. One save through a node whose clock was ahead would have stood until that time came, and counted records would have been reported as deleted unread. A save now always follows what a node holds.
 
-**Limits.** After a kill the bookmark is up to 10 s old, so a gap can be reported too large. Bookmarks are not in backups, and are lost if every node that had one is replaced while the connector is stopped. A node keeps those of the 20,000 partitions that were saved last.
+**Limits.** After a kill the bookmark is up to 10 s old, so a gap can be reported too large. Until [L243](L243.md), bookmarks were in no backup, and were lost with the nodes that had them.
 
 **Tests.** `ConnectorIT.whatIsDeletedUnreadAfterTheGroupsOffsetsHaveExpiredIsAGapButNotToANewGroup`, `aGroupThatHadReadAllThatIsDeletedHasNoGapAndReadsTheRestAgain` and `BookmarksTest`.

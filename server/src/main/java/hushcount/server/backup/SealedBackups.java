@@ -47,6 +47,7 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * A backup holds exact counts and the day's secret, and is kept for longer than a node stays in the cluster. So each file
@@ -56,6 +57,7 @@ public final class SealedBackups implements DayBackups {
     private static final Pattern FILE = Pattern.compile("(\\d{4}-\\d\\d-\\d\\d)\\.(plan|\\d{1,6})");
     private static final DateTimeFormatter ORIGIN =
             DateTimeFormatter.ofPattern("uuuu-MM-dd'T'HHmm", Locale.ROOT).withZone(ZoneOffset.UTC);
+    private static final String BOOKMARKS = "bookmarks";
     private static final int PLAN = -1;
     private static final int MOST_JSON_BYTES = 32 << 20;
 
@@ -68,6 +70,7 @@ public final class SealedBackups implements DayBackups {
     private final BackupCipher cipher;
     private final StoreRestore store;
     private final DayRestore days;
+    private final BackedUpBookmarks bookmarks;
 
     public SealedBackups(
             Environment env,
@@ -76,7 +79,9 @@ public final class SealedBackups implements DayBackups {
             PublicKey authority,
             ControllerLink controller,
             CounterService counter,
-            CatalogueStore catalogue) {
+            CatalogueStore catalogue,
+            BackedUpBookmarks bookmarks) {
+        this.bookmarks = bookmarks;
         catalogues = new CatalogueBackups(catalogue);
         this.genesis = genesis;
         this.controller = controller;
@@ -153,8 +158,13 @@ public final class SealedBackups implements DayBackups {
         String file = upload.file();
         try {
             if (file.endsWith(CONTROLLER_SUFFIX)) {
+                ObjectNode content = openJson(upload, in, ObjectNode.class);
+                // First, since the rest lets connectors in.
+                Optional.ofNullable(content.remove(BOOKMARKS)).ifPresent(bookmarks::restore);
                 JsonNode answer = await(controller.restore(new Protocol.ControllerRestoration(
-                        upload.caller(), upload.keepOwnToken(), openJson(upload, in, ControllerBackup.class))));
+                        upload.caller(),
+                        upload.keepOwnToken(),
+                        Json.MAPPER.treeToValue(content, ControllerBackup.class))));
                 // This node must refuse a revoked token from its answer on.
                 await(controller.freshView());
                 return answer;
@@ -204,7 +214,14 @@ public final class SealedBackups implements DayBackups {
         if (!name.equals(file)) {
             throw new Refusal(404, "The controller's file is " + name + ".");
         }
-        return new ByteArrayInputStream(Json.write(backup));
+        return new ByteArrayInputStream(Json.write(withBookmarks(backup)));
+    }
+
+    /** What the controller's file holds. */
+    public ObjectNode withBookmarks(ControllerBackup backup) {
+        ObjectNode content = Json.MAPPER.valueToTree(backup);
+        bookmarks.backUp().ifPresent(places -> content.set(BOOKMARKS, places));
+        return content;
     }
 
     private static String controllerFile(int originMinute) {

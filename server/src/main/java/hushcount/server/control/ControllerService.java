@@ -66,6 +66,11 @@ public final class ControllerService implements AutoCloseable {
         Object answer(ControllerLeader leadership) throws ExecutionException, InterruptedException, TimeoutException;
     }
 
+    /** Fetches what the controller's members keep beside its log. */
+    public interface Preparation {
+        void prepareFor(Roster roster) throws InterruptedException;
+    }
+
     private record Question(Answering answering, CompletableFuture<byte[]> answer) {}
 
     private final Environment env;
@@ -81,6 +86,7 @@ public final class ControllerService implements AutoCloseable {
     private final LocalFiles files;
     private final OutsideWitness store;
     private volatile StoreNews storeNews = StoreNews.NONE;
+    private volatile Preparation beforeJoining = _ -> {};
     private final ControllerMachine machine = new ControllerMachine(this::eraseExpiredSecrets);
     private final ViewBoard board = new ViewBoard();
     private final HeartbeatInbox heartbeats = new HeartbeatInbox();
@@ -169,6 +175,11 @@ public final class ControllerService implements AutoCloseable {
 
     public void heed(StoreNews news) {
         storeNews = news;
+    }
+
+    /** It runs before a newcomer opens its replica, and so before the member that it replaces can leave. */
+    public void beforeJoining(Preparation preparation) {
+        beforeJoining = preparation;
     }
 
     /** Why this node's replica, if it has one, does not work. */
@@ -475,6 +486,9 @@ public final class ControllerService implements AutoCloseable {
             return;
         }
         if (roster.controller().heldBy(peers.self())) {
+            if (replica == null && roster.controller().arriving().contains(peers.self())) {
+                beforeJoining.prepareFor(roster);
+            }
             // A log that begins again from nothing is a rollback like any other, which the witnesses then show.
             Replica local =
                     raft.open(ControllerMachine.GROUP, roster.controller().members(), true, machine);

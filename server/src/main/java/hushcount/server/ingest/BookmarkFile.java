@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,8 +24,9 @@ import org.slf4j.LoggerFactory;
 final class BookmarkFile {
     private static final Logger LOG = LoggerFactory.getLogger(BookmarkFile.class);
     private static final FileFormat FORMAT = new FileFormat("BKMK", 1);
-    /** Beyond this many partitions, those that were saved longest ago are dropped. */
-    private static final int MOST_ENTRIES = 20_000;
+    static final int MOST_ENTRIES = 20_000;
+    /** In a full file, an entry gives way to a new one only if it is so much older. */
+    private static final Duration ABANDONED_AFTER = Duration.ofDays(366);
 
     /** The later of two wins, and not the further, since an operator may set a group's offsets back. */
     record Entry(Bookmarks.Place place, long savedMillis) {}
@@ -42,30 +45,47 @@ final class BookmarkFile {
         this.file = file;
     }
 
-    /** An entry always counts as later than the one that it replaces, which a node with a wrong clock may have dated years ahead. */
-    synchronized void add(Entries added) {
-        try {
-            List<Entry> all = new ArrayList<>(read());
-            Map<Partition, Long> replaced = all.stream().collect(Collectors.toMap(Partition::of, Entry::savedMillis));
-            for (Entry entry : added.entries()) {
-                long earliest = replaced.getOrDefault(Partition.of(entry), Long.MIN_VALUE) + 1;
-                all.add(new Entry(entry.place(), Math.max(entry.savedMillis(), earliest)));
-            }
-            List<Entry> kept = newestOfEach(all).stream().limit(MOST_ENTRIES).toList();
-            AtomicFile.write(file, FORMAT, Json.write(new Entries(kept)));
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+    /**
+     * An entry always counts as later than the one that it replaces, which a node with a wrong clock may have dated years ahead.
+     *
+     * @return false if none was added, for lack of room
+     */
+    synchronized boolean add(Entries added) {
+        List<Entry> all = new ArrayList<>(read());
+        Map<Partition, Long> replaced = all.stream().collect(Collectors.toMap(Partition::of, Entry::savedMillis));
+        for (Entry entry : added.entries()) {
+            long earliest = replaced.getOrDefault(Partition.of(entry), Long.MIN_VALUE) + 1;
+            all.add(new Entry(entry.place(), Math.max(entry.savedMillis(), earliest)));
+        }
+        List<Entry> newest = newestOfEach(all);
+        long nowMillis =
+                added.entries().stream().mapToLong(Entry::savedMillis).max().orElse(0);
+        if (newest.size() > MOST_ENTRIES
+                && newest.get(MOST_ENTRIES).savedMillis() > nowMillis - ABANDONED_AFTER.toMillis()) {
+            return false;
+        }
+        write(newest);
+        return true;
+    }
+
+    /** Takes those of other nodes' entries that are later than its own. */
+    synchronized void merge(List<Entry> others) {
+        List<Entry> own = read();
+        List<Entry> newest =
+                newestOfEach(Stream.concat(own.stream(), others.stream()).toList());
+        if (!newest.equals(own)) {
+            write(newest);
         }
     }
 
+    synchronized Entries all() {
+        return new Entries(read());
+    }
+
     synchronized Entries of(String reader) {
-        try {
-            return new Entries(read().stream()
-                    .filter(entry -> entry.place().reader().equals(reader))
-                    .toList());
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        return new Entries(read().stream()
+                .filter(entry -> entry.place().reader().equals(reader))
+                .toList());
     }
 
     /** One for each reader's partition, the newest first. Of two from one millisecond, the first in the list. */
@@ -77,7 +97,19 @@ final class BookmarkFile {
                 .toList();
     }
 
-    private List<Entry> read() throws IOException {
+    private void write(List<Entry> newestFirst) {
+        try {
+            AtomicFile.write(
+                    file,
+                    FORMAT,
+                    Json.write(
+                            new Entries(newestFirst.stream().limit(MOST_ENTRIES).toList())));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private List<Entry> read() {
         try {
             return Files.exists(file)
                     ? Json.read(AtomicFile.read(file, FORMAT), Entries.class).entries()
@@ -85,6 +117,8 @@ final class BookmarkFile {
         } catch (DamagedFileException e) {
             LOG.warn("{} is damaged. The other nodes' copies stand in until it is written anew", file);
             return List.of();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 }

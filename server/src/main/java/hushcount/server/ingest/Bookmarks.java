@@ -1,34 +1,53 @@
 package hushcount.server.ingest;
 
+import static java.util.function.Predicate.not;
+
 import hushcount.env.Environment;
 import hushcount.formats.Json;
 import hushcount.server.admin.Refusal;
+import hushcount.server.backup.BackedUpBookmarks;
 import hushcount.server.identity.NodeAddress;
+import hushcount.server.ingest.BookmarkFile.Entries;
+import hushcount.server.ingest.BookmarkFile.Entry;
 import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
+import hushcount.server.view.Placement;
 import hushcount.server.view.Roster;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /**
  * Remembers how far each connector has read its source. Kafka forgets that when a group is idle for a week or its topic is made
  * again, and the connector could then not tell deleted records that it never read from those before its time.
  *
  * <p>A bookmark is written to the controller's nodes and read from a majority of them, but it is no part of the controller's log: it
- * changes every few seconds, and an old one only makes a connector report too large a gap.
+ * changes every few seconds, and an old one only makes a connector report too large a gap. So a node {@linkplain #catchUp catches up} before
+ * it joins the controller, and after each start.
  */
-public final class Bookmarks {
+public final class Bookmarks implements BackedUpBookmarks {
     public static final String HTTP_PATH = "/v1/ingest/bookmarks";
 
     private static final Duration TIMEOUT = Duration.ofSeconds(3);
+    private static final Duration RETRY_PAUSE = Duration.ofSeconds(1);
+    private static final Duration REST = Duration.ofMinutes(10);
+    private static final Duration SHORT_REST = Duration.ofSeconds(10);
+    private static final int TRIES_BEFORE_JOINING = 5;
     private static final int MOST_NAME_CHARS = 64;
+
+    private static final byte[] EVERY_READER = {};
+    private static final byte[] SAVED = {};
+    private static final byte[] NO_ROOM = {1};
 
     /**
      * Where a reader stands in one partition.
@@ -54,51 +73,109 @@ public final class Bookmarks {
     private final Environment env;
     private final Peers peers;
     private final Supplier<Roster> roster;
+    private final BookmarkFile own;
 
     Bookmarks(Environment env, Peers peers, Supplier<Roster> roster, Path file) {
         this.env = env;
         this.peers = peers;
         this.roster = roster;
-        BookmarkFile own = new BookmarkFile(file);
+        own = new BookmarkFile(file);
         peers.register(
                 PeerMethod.SAVE_BOOKMARKS,
                 request -> CompletableFuture.supplyAsync(
-                        () -> {
-                            own.add(Json.read(request, BookmarkFile.Entries.class));
-                            return new byte[0];
-                        },
-                        env::spawn));
+                        () -> own.add(Json.read(request, Entries.class)) ? SAVED : NO_ROOM, env::spawn));
         peers.register(
                 PeerMethod.READ_BOOKMARKS,
                 request -> CompletableFuture.supplyAsync(
-                        () -> Json.write(own.of(Json.read(request, String.class))), env::spawn));
+                        () -> Json.write(
+                                Arrays.equals(request, EVERY_READER)
+                                        ? own.all()
+                                        : own.of(Json.read(request, String.class))),
+                        env::spawn));
     }
 
     /** Returns once most of the controller's nodes have synced them. */
     public void save(Places places) {
         long now = env.currentTimeMillis();
-        BookmarkFile.Entries entries = new BookmarkFile.Entries(places.places().stream()
-                .map(place -> new BookmarkFile.Entry(place, now))
-                .toList());
-        Roster nodes = roster.get();
-        ask(nodes.controller().members(), nodes, PeerMethod.SAVE_BOOKMARKS, Json.write(entries));
+        List<Entry> entries =
+                places.places().stream().map(place -> new Entry(place, now)).toList();
+        Placement controller = roster.get().controller();
+        Answers answers = ask(controller.holders(), PeerMethod.SAVE_BOOKMARKS, Json.write(new Entries(entries)));
+        if (answers.byNode().values().stream().anyMatch(answer -> Arrays.equals(answer, NO_ROOM))) {
+            throw new Refusal(
+                    409,
+                    "The cluster has the bookmarks of " + BookmarkFile.MOST_ENTRIES
+                            + " partitions, which is the limit.");
+        }
+        answers.requireMostOf(controller);
     }
 
-    /** Asks every node, since the controller may have moved while the reader was stopped. */
+    /** Asks every node, since the controller may have moved under a release that left the bookmarks behind. */
     public Places of(String reader) {
         Roster nodes = roster.get();
-        List<String> all = nodes.nodes().stream().map(NodeAddress::id).toList();
-        List<BookmarkFile.Entry> found = new ArrayList<>();
-        for (byte[] answer : ask(all, nodes, PeerMethod.READ_BOOKMARKS, Json.write(reader))) {
-            found.addAll(Json.read(answer, BookmarkFile.Entries.class).entries());
-        }
-        return new Places(BookmarkFile.newestOfEach(found).stream()
-                .map(BookmarkFile.Entry::place)
-                .toList());
+        Answers answers = ask(idsOf(nodes), PeerMethod.READ_BOOKMARKS, Json.write(reader));
+        answers.requireMostOf(nodes.controller());
+        return new Places(answers.newestEntries().stream().map(Entry::place).toList());
     }
 
-    /** The answers that came, if most of the controller's nodes gave one. */
-    private List<byte[]> ask(List<String> asked, Roster nodes, int method, byte[] request) {
+    @Override
+    public Optional<JsonNode> backUp() {
+        Roster nodes = roster.get();
+        if (nodes.level().admitsRelease4()) {
+            return Optional.empty();
+        }
+        // A controller that has lost most of its members for good needs its backup most of all.
+        Answers answers = ask(nodes.controller().holders(), PeerMethod.READ_BOOKMARKS, EVERY_READER);
+        if (answers.byNode().isEmpty()) {
+            throw Answers.tooFew();
+        }
+        return Optional.of(answers.newestEntries())
+                .filter(entries -> !entries.isEmpty())
+                .map(entries -> Json.MAPPER.valueToTree(new Entries(entries)));
+    }
+
+    /** It needs no majority, so that it cannot keep revocations from being restored. Reads and catching up ask this node too. */
+    @Override
+    public void restore(JsonNode backup) {
+        List<String> holders = roster.get().controller().holders();
+        List<Entry> present =
+                ask(holders, PeerMethod.READ_BOOKMARKS, EVERY_READER).newestEntries();
+        List<Entry> both = new ArrayList<>(present);
+        both.addAll(Json.MAPPER.treeToValue(backup, Entries.class).entries());
+        List<Entry> later = BookmarkFile.newestOfEach(both).stream()
+                .filter(not(Set.copyOf(present)::contains))
+                .toList();
+        own.merge(later);
+        ask(holders, PeerMethod.SAVE_BOOKMARKS, Json.write(new Entries(later)));
+    }
+
+    /** It gives up in the end, since a controller that has lost most of its members for good must be able to get new ones. */
+    public void catchUpToJoin(Roster nodes) throws InterruptedException {
+        for (int tries = 1; !catchUp(nodes) && tries < TRIES_BEFORE_JOINING; tries++) {
+            env.sleep(RETRY_PAUSE);
+        }
+    }
+
+    /** Mends what a member has missed while it was down, or lost with its disk. Returns how long to rest. */
+    public Duration keepUp(Roster nodes) {
+        return !nodes.controller().heldBy(peers.self()) || catchUp(nodes) ? REST : SHORT_REST;
+    }
+
+    /** Takes what the other nodes have, and tells whether there is no more to wait for. */
+    private boolean catchUp(Roster nodes) {
+        if (nodes.level().admitsRelease4()) {
+            return true;
+        }
+        Answers answers = ask(idsOf(nodes), PeerMethod.READ_BOOKMARKS, EVERY_READER);
+        own.merge(answers.newestEntries());
+        return answers.areOfMost(nodes.controller());
+    }
+
+    private static List<String> idsOf(Roster nodes) {
+        return nodes.nodes().stream().map(NodeAddress::id).toList();
+    }
+
+    private Answers ask(List<String> asked, int method, byte[] request) {
         Map<String, CompletableFuture<byte @Nullable []>> calls = new LinkedHashMap<>();
         for (String node : asked) {
             calls.put(
@@ -106,19 +183,32 @@ public final class Bookmarks {
                     peers.call(Peers.Lane.REQUESTS, node, method, request, TIMEOUT)
                             .<byte @Nullable []>handle((answer, _) -> answer));
         }
-        List<String> controllers = nodes.controller().members();
-        List<byte[]> answers = new ArrayList<>();
-        int fromControllers = 0;
-        for (var call : calls.entrySet()) {
-            byte[] answer = call.getValue().join();
-            if (answer != null) {
-                answers.add(answer);
-                fromControllers += controllers.contains(call.getKey()) ? 1 : 0;
+        Map<String, byte[]> answers = new LinkedHashMap<>();
+        calls.forEach((node, call) -> Optional.ofNullable(call.join()).ifPresent(answer -> answers.put(node, answer)));
+        return new Answers(answers);
+    }
+
+    /** Those that came. */
+    private record Answers(Map<String, byte[]> byNode) {
+        boolean areOfMost(Placement controller) {
+            return 2 * controller.members().stream().filter(byNode::containsKey).count()
+                    > controller.members().size();
+        }
+
+        void requireMostOf(Placement controller) {
+            if (!areOfMost(controller)) {
+                throw tooFew();
             }
         }
-        if (2 * fromControllers <= controllers.size()) {
-            throw new Refusal(503, "Too few of the controller's nodes answer for connectors' bookmarks. Try again.");
+
+        static Refusal tooFew() {
+            return new Refusal(503, "Too few of the controller's nodes answer for connectors' bookmarks. Try again.");
         }
-        return answers;
+
+        List<Entry> newestEntries() {
+            return BookmarkFile.newestOfEach(byNode.values().stream()
+                    .flatMap(answer -> Json.read(answer, Entries.class).entries().stream())
+                    .toList());
+        }
     }
 }

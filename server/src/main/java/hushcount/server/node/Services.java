@@ -170,6 +170,8 @@ public final class Services implements AutoCloseable {
                     ledger::ingest,
                     () -> rosters.cells().sizeOf(self),
                     metrics));
+            controller.beforeJoining(ingest.bookmarks()::catchUpToJoin);
+            running.keep(new Worker(env, "bookmarks", this::keepBookmarksUp)).start();
             tokens = new LastKnownTokens(directory.knownTokens(), genesis.tokens());
             Worker viewNoter = running.keep(new Worker(env, "view-noter", this::noteViewInFolder));
             link.onChange(viewNoter::wake);
@@ -183,7 +185,7 @@ public final class Services implements AutoCloseable {
                     () -> copier.fetchedBytes() + counter.catchUpSteps(),
                     () -> ledger.isLoading() || counter.isLoading());
             catalogue = new SharedCatalogue(files, link, disk);
-            backups = new SealedBackups(env, anyCell, genesis, authority, link, counter, catalogue);
+            backups = new SealedBackups(env, anyCell, genesis, authority, link, counter, catalogue, ingest.bookmarks());
             ContinuousBackup continuous = running.keep(new ContinuousBackup(
                     env,
                     genesis,
@@ -269,6 +271,13 @@ public final class Services implements AutoCloseable {
                 .flatMap(view -> view.sharedFiles().stream())
                 .filter(id -> catalogue.content(id).isPresent())
                 .toList();
+    }
+
+    private Duration keepBookmarksUp() {
+        View view = link.current();
+        return view == null
+                ? Duration.ofSeconds(1)
+                : ingest.bookmarks().keepUp(view.topology().roster());
     }
 
     private Duration noteViewInFolder() throws IOException {

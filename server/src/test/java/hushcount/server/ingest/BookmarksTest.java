@@ -9,6 +9,7 @@ import hushcount.server.identity.NodeAddress;
 import hushcount.server.ingest.Bookmarks.Place;
 import hushcount.server.ingest.Bookmarks.Places;
 import hushcount.server.peer.Peers;
+import hushcount.server.view.Level;
 import hushcount.server.view.Placement;
 import hushcount.server.view.Roster;
 import java.io.IOException;
@@ -20,9 +21,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
 
 /** Five nodes, of which three run the controller. */
 class BookmarksTest {
@@ -34,23 +37,77 @@ class BookmarksTest {
     private final Map<String, Bookmarks> nodes = new HashMap<>();
     private List<String> controller = List.of("n1", "n2", "n3");
     private Set<String> down = Set.of();
+    private Level level = Level.at(5);
 
     @TempDir
     Path folder;
 
     @BeforeEach
     void start() {
+        for (String id : NODES) {
+            nodes.put(id, new Bookmarks(Environment.SYSTEM, new Network(id), this::roster, folder.resolve(id)));
+        }
+    }
+
+    private Roster roster() {
         List<NodeAddress> addresses =
                 NODES.stream().map(id -> new NodeAddress(id, id, 7700, "")).toList();
-        for (String id : NODES) {
-            nodes.put(
-                    id,
-                    new Bookmarks(
-                            Environment.SYSTEM,
-                            new Network(id),
-                            () -> new Roster(1, addresses, Placement.on(controller)),
-                            folder.resolve(id)));
+        return new Roster(1, addresses, Placement.on(controller)).with(level);
+    }
+
+    @Test
+    void theyOutlastEveryNodeThatSavedThem() throws InterruptedException {
+        nodes.get("n1").save(new Places(List.of(FIRST)));
+        nodes.get("n4").catchUpToJoin(roster());
+        controller = List.of("n4", "n5");
+        down = Set.of("n1", "n2", "n3");
+
+        assertThat(nodes.get("n5").of("group").places()).containsExactly(FIRST);
+    }
+
+    @Test
+    void aMemberWithAnEmptyDiskCatchesUp() throws IOException {
+        nodes.get("n1").save(new Places(List.of(FIRST)));
+        for (String member : controller) {
+            Files.delete(folder.resolve(member));
+            nodes.get(member).keepUp(roster());
         }
+
+        assertThat(nodes.get("n5").of("group").places()).containsExactly(FIRST);
+    }
+
+    @Test
+    void aRestoreBringsBackWhatIsLostAndUndoesNothingLater() throws IOException {
+        var old =
+                new BookmarkFile.Entries(List.of(new BookmarkFile.Entry(FIRST, 1), new BookmarkFile.Entry(SECOND, 1)));
+        new BookmarkFile(folder.resolve("n1")).add(old);
+        JsonNode backup = nodes.get("n4").backUp().orElseThrow();
+        Files.delete(folder.resolve("n1"));
+        Place later = new Place("group", 0, "topic", 1);
+        nodes.get("n1").save(new Places(List.of(later)));
+
+        nodes.get("n5").restore(backup);
+
+        assertThat(nodes.get("n2").of("group").places()).containsExactlyInAnyOrder(later, SECOND);
+    }
+
+    @Test
+    void noBackupHoldsThemWhileRelease4MayHaveToReadIt() {
+        nodes.get("n1").save(new Places(List.of(FIRST)));
+        level = Level.FIRST;
+
+        assertThat(nodes.get("n1").backUp()).isEmpty();
+    }
+
+    @Test
+    void aReaderPastTheLimitIsRefusedAndCostsNoOtherItsPlace() {
+        nodes.get("n1").save(new Places(List.of(FIRST)));
+        Places many = new Places(IntStream.range(0, BookmarkFile.MOST_ENTRIES)
+                .mapToObj(partition -> new Place("wide", partition, "topic", 0))
+                .toList());
+
+        assertThatThrownBy(() -> nodes.get("n1").save(many)).hasMessageContaining("the limit");
+        assertThat(nodes.get("n1").of("group").places()).containsExactly(FIRST);
     }
 
     @Test

@@ -1,6 +1,5 @@
 package hushcount.server.backup.continuous;
 
-import hushcount.formats.Json;
 import hushcount.server.admin.DayBackups;
 import hushcount.server.backup.SealedBackups;
 import hushcount.server.bucket.Bucket;
@@ -13,6 +12,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.Objects;
@@ -70,26 +70,26 @@ final class ControllerFiles {
             return;
         }
         ControllerBackup backup = controller.backUp().join();
+        ObjectNode content = backups.withBookmarks(backup);
         StoreWriter writer = Objects.requireNonNullElse(view.schedule().writer(), thisProcess);
         Written now = new Written(
                 round.settings().address(),
                 new ControllerFile(usualName, view.version(), writer.id()),
-                withoutTime(backup));
+                withoutTime(content, backup.taken()));
         Written last = written;
         if (last == null
                 || !last.store().equals(now.store())
                 || !last.content().equals(now.content())
                 || !round.bucket().has(last.file().name())) {
-            now.file().putInto(round.bucket(), backups.seal(now.file().name(), backup));
+            now.file().putInto(round.bucket(), backups.seal(now.file().name(), content));
             written = now;
         }
     }
 
     /** A restore goes by the day on which the file was taken, and not by the time. */
-    private static JsonNode withoutTime(ControllerBackup backup) {
-        ObjectNode members = Json.MAPPER.valueToTree(backup);
-        return members.put(
-                "taken", LocalDate.ofInstant(backup.taken(), ZoneOffset.UTC).toString());
+    private static JsonNode withoutTime(ObjectNode content, Instant taken) {
+        return content.deepCopy()
+                .put("taken", LocalDate.ofInstant(taken, ZoneOffset.UTC).toString());
     }
 
     private void copy(String file, Bucket bucket) throws IOException {
