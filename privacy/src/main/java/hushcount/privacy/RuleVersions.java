@@ -9,7 +9,7 @@ package hushcount.privacy;
  */
 public record RuleVersions(int capRule, int estimator) {
     private static final int NEWEST_CAP_RULE = 3;
-    private static final int NEWEST_ESTIMATOR = 4;
+    private static final int NEWEST_ESTIMATOR = 5;
 
     /** The rules of a plan that names none. */
     public static final RuleVersions FIRST = new RuleVersions(1, 1);
@@ -69,6 +69,11 @@ public record RuleVersions(int capRule, int estimator) {
     /** Under the first three estimators, a known key that noise alone may have listed is not marked, and is ranked. */
     public boolean marksUnconfirmedKeys() {
         return estimator >= 4;
+    }
+
+    /** The first four estimators do not allow for listeners who play whole albums of an artist or a label. */
+    public boolean allowsForAlbums() {
+        return estimator >= 5;
     }
 
     /** Under the first cap rule, ledgers remember all of a listener's day, whatever the caps. */

@@ -7,14 +7,23 @@ import hushcount.privacy.admission.CapRule;
 
 /** Offers events to an admission, each once and on time, and keeps what they add to the reserved keys. */
 public final class Additions implements Admission.Sink {
-    /** Of the main key, by tier and minute. */
+    /** Of one key index, by tier and minute. */
     public final long[][] tallies = new long[TallyRule.tiers(RuleVersions.NEWEST)][MINUTES];
     /** By level and minute. */
     public final long[][] activity = new long[Activity.LEVELS][MINUTES];
 
     int sampledForDelays;
 
+    private final int talliedKey;
     private int minute;
+
+    public Additions() {
+        this(0);
+    }
+
+    public Additions(int talliedKey) {
+        this.talliedKey = talliedKey;
+    }
 
     /** Returns a bit for each key index that counts the event. */
     public int offer(Admission admission, int eventMinute, long fingerprint, long listenerHash) {
@@ -28,7 +37,7 @@ public final class Additions implements Admission.Sink {
 
     @Override
     public void tally(int keyIndex, int tier) {
-        tallies[tier][minute] += keyIndex == 0 ? 1 : 0;
+        tallies[tier][minute] += keyIndex == talliedKey ? 1 : 0;
     }
 
     @Override

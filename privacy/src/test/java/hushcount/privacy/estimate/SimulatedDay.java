@@ -185,7 +185,7 @@ public final class SimulatedDay {
         return values;
     }
 
-    private static long[] running(long[] byMinute, double scale) {
+    static long[] running(long[] byMinute, double scale) {
         long[] totals = byMinute.clone();
         Arrays.parallelPrefix(totals, Long::sum);
         return Arrays.stream(totals)

@@ -14,6 +14,8 @@ public record Level(int current, int ordered) {
     /** Of a cluster that a release before 4.0.0 last ran. */
     public static final Level FIRST = at(4);
 
+    private static final RuleVersions RULES_OF_RELEASE_4 = new RuleVersions(3, 4);
+
     public static Level at(int level) {
         return new Level(level, level);
     }
@@ -25,6 +27,9 @@ public record Level(int current, int ordered) {
 
     /** The rules of the days that are planned now. A release with new rules names the old ones here for the old level. */
     public RuleVersions rules() {
+        if (admitsRelease4()) {
+            return RULES_OF_RELEASE_4;
+        }
         return RuleVersions.NEWEST;
     }
 }

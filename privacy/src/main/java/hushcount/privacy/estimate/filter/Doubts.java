@@ -64,12 +64,14 @@ record Doubts(double lowest, double highest, double ceiling, double mostLost, Re
         var upperEnd = new Estimate.UpperEnd(
                 Math.max(square(ceiling), 1 + played * (square(latestDoubt) - 1)) * raw.variance() + chance,
                 counted * Math.min(room, mostUp));
+        // Any key may have fans, and few have. So they widen every interval, but withhold no value.
+        double ofFans = Math.max(0, repeats.ratioOfAlbums(before, now) - ownRepeats);
         return new Estimate(
                 value,
                 variance,
                 counted * down + (clearlyAdded * counted > 0 ? clearlyAdded : 0),
-                counted * Math.min(room, usualUp + ownRepeats),
-                upperEnd,
+                counted * Math.min(room, usualUp + ownRepeats + ofFans),
+                new Estimate.UpperEnd(upperEnd.variance(), counted * Math.min(room, mostUp + ofFans)),
                 new TimingBias(added, 0, -added, raw.mean()).rounded(),
                 1 - kept,
                 Math.max(1, Math.abs((double) value)),

@@ -7,6 +7,7 @@ import static hushcount.privacy.estimate.Belief.square;
  * strikes only the keys that are repeated: a hit may have lost far more than its group, and another key far less.
  *
  * @param fullCount a key's count if all of the group's listeners had played it up to the cap
+ * @param ratioOfFans as {@code AlbumListening.mostRatio}
  * @param mostRefused the most events that the whole group may have lost
  * @param doubted the share of the refusals in the ratio that may lie on a few keys alone
  * @param suspected the part of that share which can withhold a value, and not only widen its interval
@@ -18,6 +19,7 @@ import static hushcount.privacy.estimate.Belief.square;
  */
 record RepeatLosses(
         double fullCount,
+        double ratioOfFans,
         double mostRefused,
         double doubted,
         double suspected,
@@ -41,6 +43,12 @@ record RepeatLosses(
         // Listeners differ. If their plays are geometric, a key of fullness f has 1 / (1 - f²) for each counted one.
         double repeats = (1 + from * to) / ((1 - square(from)) * (1 - square(to))) - 1;
         return Math.min(repeats, mostRefused / Math.max(1, Math.abs(now - before)));
+    }
+
+    /** The same for fans of its albums. Those who filled the cap before the period may have lost all of that within it. */
+    double ratioOfAlbums(long before, long now) {
+        return Math.min(ratioOfFans * (double) Math.abs(now), mostRefused)
+                / (double) Math.max(1, Math.abs(now - before));
     }
 
     /** The share of the refusals that may not concern a key with this count. */

@@ -41,14 +41,21 @@ final class RepeatReader {
     private static final int LEAST_RUN = 4;
 
     private final Caps caps;
+    private final double ratioOfFans;
     private final TallyReader tallies;
     private final TrafficReader traffic;
     private final Demand demand;
     private final @Nullable RepeatReader everyone;
 
     RepeatReader(
-            Caps caps, TallyReader tallies, TrafficReader traffic, Demand demand, @Nullable RepeatReader everyone) {
+            Caps caps,
+            double ratioOfFans,
+            TallyReader tallies,
+            TrafficReader traffic,
+            Demand demand,
+            @Nullable RepeatReader everyone) {
         this.caps = caps;
+        this.ratioOfFans = ratioOfFans;
         this.tallies = tallies;
         this.traffic = traffic;
         this.demand = demand;
@@ -85,6 +92,7 @@ final class RepeatReader {
         double suspected = demand.isKnown(Anchors.through(minute)) ? doubted : Math.min(doubted, MOST_OF_FEW);
         return new RepeatLosses(
                 caps.perKey() * counted(minute) / eventsEach(minute),
+                ratioOfFans,
                 tallies.events(period.mostCapped(DoubtReader.RULED_OUT) - Math.max(0, forPoints)),
                 Math.max(0, 1 - (1 - doubted) * borneOut(since) - bots) / (1 - bots),
                 common ? 0 : Math.max(0, suspected - bots) / (1 - bots),

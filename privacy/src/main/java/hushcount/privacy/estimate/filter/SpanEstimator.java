@@ -9,6 +9,7 @@ import hushcount.privacy.Prices;
 import hushcount.privacy.Tallies;
 import hushcount.privacy.TallyRule;
 import hushcount.privacy.Tree;
+import hushcount.privacy.estimate.AlbumListening;
 import hushcount.privacy.estimate.Belief;
 import hushcount.privacy.estimate.Estimate;
 import hushcount.privacy.estimate.Estimator;
@@ -23,7 +24,8 @@ import java.util.OptionalDouble;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Version 4 of the estimator. It cuts a period at the anchors, and scales a key's events in each piece up by its group's
+ * Versions 4 and 5 of the estimator, which differ only in {@link AlbumListening}.
+ * It cuts a period at the anchors, and scales a key's events in each piece up by its group's
  * ratio of refused to counted events in that piece. So it does not matter when the key was played, or when its listeners came.
  * It assumes that they are capped as often as the group's other listeners at the same time.
  *
@@ -85,6 +87,7 @@ final class SpanEstimator implements Estimator {
                 everyone == null ? null : everyone.traffic);
         repeats = new RepeatReader(
                 calibration.parameters().capsOf(keyIndex),
+                AlbumListening.mostRatio(calibration.parameters(), keyIndex),
                 tallies,
                 traffic,
                 demand,

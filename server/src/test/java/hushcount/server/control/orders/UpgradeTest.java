@@ -77,6 +77,17 @@ class UpgradeTest {
     }
 
     @Test
+    void settingsNameNoEstimatorThatRelease4LacksUntilItIsShutOut() {
+        cluster.state = cluster.state.withNext(cluster.state.topology().roster().with(Level.FIRST));
+        cluster.order(new AdminRequest.ApplyConfig(Settings.DEFAULT));
+        assertThat(cluster.state.policy().settings().privacy().versions()).isEqualTo(new RuleVersions(3, 4));
+
+        cluster.settle();
+        finalizeUpgrade();
+        assertThat(afterReports().rules().allowsForAlbums()).isTrue();
+    }
+
+    @Test
     void aNodeThatIsGoneDoesNotHoldItUp() {
         run(NODES, OLD);
         finalizeUpgrade();
