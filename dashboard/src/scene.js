@@ -18,8 +18,19 @@ export function minuteToShow(address, latest) {
   return Math.max(midnight, Math.min(midnight + DAY - 1, latest ?? Infinity));
 }
 
-/** @type {(minute: number) => Promise<Privacy>} */
-const privacyAt = (minute) => read(urlOf("privacy", { day: formatDay(minute) }));
+/**
+ * The pages take a key's first field for its subject, so the one that the catalogue describes is moved there.
+ * @param {number} minute
+ * @param {Catalogue} catalogue
+ * @returns {Promise<Privacy>}
+ */
+async function privacyAt(minute, { field }) {
+  const privacy = await read(urlOf("privacy", { day: formatDay(minute) }));
+  /** @param {View} view */
+  const trackFirst = (view) =>
+    field && view.key.includes(field) ? { ...view, key: [...new Set([field, ...view.key])] } : view;
+  return { ...privacy, ...trackFirst(privacy), rollups: privacy.rollups.map(trackFirst) };
+}
 
 /**
  * @param {Question} question
@@ -27,7 +38,10 @@ const privacyAt = (minute) => read(urlOf("privacy", { day: formatDay(minute) }))
  */
 export async function loadScene(question) {
   const { address, minute, catalogue } = question;
-  const [privacy, yesterday] = await Promise.all([privacyAt(minute), privacyAt(minute - DAY).catch(ifAbsent)]);
+  const [privacy, yesterday] = await Promise.all([
+    privacyAt(minute, catalogue),
+    privacyAt(minute - DAY, catalogue).catch(ifAbsent),
+  ]);
   const view = viewsOf(privacy).find((each) => idOfView(each) === setting("view", address)) ?? privacy;
   const columns = columnsFor(catalogue, view);
   const groups = groupsAmong(columns);
