@@ -25,8 +25,10 @@ public final class AlbumListening {
         List<String> fields = parameters.keys().get(keyIndex).fields();
         boolean gathersTracks = !Collections.disjoint(fields, FIELDS_OF_MANY_TRACKS)
                 && Collections.disjoint(fields, FIELDS_OF_ONE_TRACK);
-        return gathersTracks && parameters.versions().allowsForAlbums()
-                ? Math.max(0, MOST_EVENTS_EACH / parameters.capsOf(keyIndex).perKey() - 1)
+        int perKey = parameters.capsOf(keyIndex).perKey();
+        // A cap of 1 counts listeners. Its count is the answer, and an allowance would only hide its movements.
+        return gathersTracks && perKey > 1 && parameters.versions().allowsForAlbums()
+                ? Math.max(0, MOST_EVENTS_EACH / perKey - 1)
                 : 0;
     }
 }
