@@ -7,7 +7,7 @@ One read 6,931 (5,220 to 10,515) for 16,000, and all twenty intervals missed.
 repeat to reach the cap. An artist's cap is reached by one ordinary pass through an album, however few fans she has.
 
 **Fix.** Version 5 of the estimator lets the upper end of every key by artist, album or label allow for 40 events from each of its listeners, as far as the group's
-measured refusals leave room (`AlbumListening`). Noise, tallies and values are as in version 4. Days get it only once level 5 is current, and earlier days keep their intervals.
+measured refusals leave room (`AlbumListening`). A daily rollup has no tallies, and gets the whole allowance. Noise, tallies and values are as in version 4. Days get it only once level 5 is current, and earlier days keep their intervals.
 
 | Option | Why not |
 |---|---|
@@ -31,4 +31,4 @@ A `per_key` of 40 or more has no such cost.
 **Not covered.** Listeners who average over 40 events on a key. A rollup with `per_key = 1`, whose count of listeners is its answer. Fields with other names than the catalogue's.
 The labels of `examples/tidewell.toml`, whose cap is 300, so that their intervals still hold 92.9% of the time.
 
-**Tests.** `AlbumListeningTest`, which also shows version 4 missing on the same day, and `UpgradeTest.settingsNameNoEstimatorThatRelease4LacksUntilItIsShutOut`.
+**Tests.** `AlbumListeningTest`, which also shows version 4 missing on the same day, `DailyEstimatorTest`, and `UpgradeTest.settingsNameNoEstimatorThatRelease4LacksUntilItIsShutOut`.

@@ -7,6 +7,7 @@ import hushcount.privacy.Interval;
 import hushcount.privacy.KeptShare;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Tree;
+import hushcount.privacy.estimate.AlbumListening;
 import hushcount.privacy.estimate.DailyEstimator;
 import hushcount.privacy.estimate.Estimate;
 import hushcount.privacy.noise.Publisher;
@@ -105,6 +106,7 @@ record Weeks(Calibration calibration, Publisher publisher, int keyIndex, List<Ma
         List<KeptShare> stated =
                 calibration.parameters().keys().get(keyIndex).rule().kept().rows();
         List<KeptShare> table = stated.isEmpty() ? List.of(new KeptShare(1L << 40, 1, 0)) : stated;
+        double ofFans = stated.isEmpty() ? 0 : AlbumListening.mostRatio(calibration.parameters(), keyIndex);
         Week week = new Week(0, 0, 0, Estimate.ZERO);
         for (int day = 0; day < DAYS; day++) {
             Events events = byDay.get(day).getOrDefault(key, new Events());
@@ -113,7 +115,7 @@ record Weeks(Calibration calibration, Publisher publisher, int keyIndex, List<Ma
             byte[] name = KeyCodec.encode(keyIndex, List.of("k" + (draw * DAYS + day)));
             long count = publisher.publish(name, 0, name.length, LAST_MINUTE, Math.round(counted));
             Estimate estimate =
-                    DailyEstimator.of(table, Interval.ofRow(count, calibration.stddev(keyIndex, LAST_MINUTE)));
+                    DailyEstimator.of(table, Interval.ofRow(count, calibration.stddev(keyIndex, LAST_MINUTE)), ofFans);
             week = new Week(
                     week.raw + (1 + bots.raw) * people,
                     week.counted + counted,

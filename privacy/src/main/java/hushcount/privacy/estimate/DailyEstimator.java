@@ -44,8 +44,9 @@ public final class DailyEstimator {
      * The estimate for one key and day.
      *
      * @param table by rising count, and not empty
+     * @param ratioOfFans as {@link AlbumListening#mostRatio}
      */
-    public static Estimate of(List<KeptShare> table, Interval published) {
+    public static Estimate of(List<KeptShare> table, Interval published, double ratioOfFans) {
         double count = (double) published.count();
         // A count and its negative get the same share, so the noise of unplayed keys still cancels in a sum.
         double size = Math.max(Math.abs(count), published.stddev());
@@ -56,7 +57,7 @@ public final class DailyEstimator {
         double least = kept.share() - Interval.Z_95 * kept.stddev();
         boolean unbounded = least < LEAST_PART_OF_USUAL * kept.share()
                 || size > MOST_TIMES_LARGEST * (double) table.getLast().count() + NOISE_REACH * published.stddev();
-        double biasUp = unbounded ? 0 : count / least - value;
+        double biasUp = unbounded ? 0 : count / Math.min(least, 1 / (1 + ratioOfFans)) - value;
         return new Estimate(
                 Math.round(value),
                 variance,

@@ -9,6 +9,7 @@ import hushcount.privacy.PreferredKeys;
 import hushcount.privacy.Prices;
 import hushcount.privacy.Tallies;
 import hushcount.privacy.Timetable;
+import hushcount.privacy.estimate.AlbumListening;
 import hushcount.privacy.estimate.DailyEstimator;
 import hushcount.privacy.estimate.Estimate;
 import hushcount.privacy.estimate.Estimator;
@@ -138,7 +139,8 @@ public final class DayFigures {
         KeptShare.Table kept = keptSharesOf(keys.get(key));
         if (!kept.rows().isEmpty()) {
             boolean fits = estimators.ask(group, everyone -> DailyEstimator.fits(kept, everyone, minute - midnight));
-            return new Figure(published, fits ? DailyEstimator.of(kept.rows(), published) : null);
+            double ofFans = AlbumListening.mostRatio(release.parameters(), KeyCodec.keyIndex(keys.get(key), 0));
+            return new Figure(published, fits ? DailyEstimator.of(kept.rows(), published, ofFans) : null);
         }
         return new Figure(
                 published,
