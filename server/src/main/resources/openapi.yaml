@@ -732,8 +732,9 @@ components:
         max_stddev: {type: number}
         min_threshold: {description: The published count at which a key becomes listed., type: integer}
         max_threshold: {type: integer}
-        from_catalogue: {description: "The fields that the day's catalogue gives. A plain rollup has none of these three members.", type: array, items: {type: string}}
+        from_catalogue: {description: "The fields that the day's catalogue gives. A plain rollup has none of these four members.", type: array, items: {type: string}}
         filtered_by: {description: The fields of its filter., type: array, items: {type: string}}
+        types: {description: "The types of event that it counts, if it is filtered by type.", type: array, items: {type: string}}
         publish: {description: The watch list has the last., enum: [minutely, hourly, daily, watched]}
     Privacy:
       $ref: "#/components/schemas/KeyNoise"

@@ -10,29 +10,44 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * All that a report says.
  *
- * @param heading what its total counts, in a few words
- * @param unit the same for all its figures, in full
- * @param movement from the period before; null if that cannot be compared
- * @param missingMinutes those up to its last release that have none
  * @param notes a sentence for each part that the cluster could not give, and for each name that may be misspelt
  */
-record Report(
-        Map<String, String> subject,
-        Days days,
-        String heading,
-        String unit,
-        Answer total,
-        @Nullable Answer movement,
-        long missingMinutes,
-        List<Section> sections,
-        List<String> notes) {
+record Report(Map<String, String> subject, Days days, List<Part> parts, List<String> notes) {
     static final String DAY = "day";
+
+    /**
+     * Figures that have one unit.
+     *
+     * @param type the one that it counts, if the report's subject names none; or else empty
+     * @param heading what its total counts, in a few words
+     * @param unit the same in full
+     * @param movement from the period before; null if that cannot be compared
+     * @param missingMinutes those up to its last release that have none
+     */
+    record Part(
+            String type,
+            Days days,
+            String heading,
+            String unit,
+            Answer total,
+            @Nullable Answer movement,
+            long missingMinutes,
+            List<Section> sections) {
+        Stream<Answer> answers() {
+            return Stream.concat(
+                    Stream.of(total, movement).filter(Objects::nonNull),
+                    sections.stream()
+                            .flatMap(section -> section.lines().stream())
+                            .map(Line::answer));
+        }
+    }
 
     /** @param by the field or column whose values its lines are */
     record Section(String by, List<Line> lines) {}
@@ -46,16 +61,19 @@ record Report(
         List<Column> names = Stream.of("by", "name", "id")
                 .map(name -> new Column(name, Column.Type.TEXT))
                 .toList();
-        boolean watched = total.watch() != null;
+        boolean watched = parts.getFirst().total.watch() != null;
         RowWriter rows = RowFormat.CSV.open(out, Answer.columnsAfter(names, watched), Map.of());
         String title = String.join(", ", subject.values());
-        rows.write(total.cellsAfter(watched, "total", title, ""));
-        if (movement != null) {
-            rows.write(movement.cellsAfter(watched, "movement", title, ""));
-        }
-        for (Section section : sections) {
-            for (Line line : section.lines) {
-                rows.write(line.answer.cellsAfter(watched, section.by, line.name, line.id));
+        for (Part part : parts) {
+            String prefix = part.type.isEmpty() ? "" : part.type + " ";
+            rows.write(part.total.cellsAfter(watched, prefix + "total", title, ""));
+            if (part.movement != null) {
+                rows.write(part.movement.cellsAfter(watched, prefix + "movement", title, ""));
+            }
+            for (Section section : part.sections) {
+                for (Line line : section.lines) {
+                    rows.write(line.answer.cellsAfter(watched, prefix + section.by, line.name, line.id));
+                }
             }
         }
         rows.finish();

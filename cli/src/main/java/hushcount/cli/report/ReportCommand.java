@@ -78,7 +78,7 @@ public final class ReportCommand implements Callable<Integer> {
         Api api = connection.api(Role.ANALYST);
         Days days = days(Instant.parse(
                 api.read("/v1/releases/latest").require().required("minute").asString()));
-        Report report = new ReportReader(api, key, days).read();
+        Report report = ReportReader.read(api, key, days);
         String stem = fileName(String.join(" ", key.values())) + "-" + days.first() + "-to-" + days.last();
         write(
                 out.resolve(stem + ".html"),

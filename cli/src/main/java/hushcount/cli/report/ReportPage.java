@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import hushcount.cli.api.Html;
 import hushcount.cli.read.Answer;
 import hushcount.cli.report.Report.Line;
+import hushcount.cli.report.Report.Part;
 import hushcount.cli.report.Report.Section;
 import java.io.IOException;
 import java.io.InputStream;
@@ -24,17 +25,9 @@ record ReportPage(Report report) {
     String html() throws IOException {
         String title = Html.escape(String.join(", ", report.subject().values()));
         Days days = report.days();
-        Answer movement = report.movement() == null ? null : report.movement().shown();
         String body = "<h1><bdi>%s</bdi></h1>\n<p class=\"faint\">%s to %s, %s</p>\n"
                         .formatted(title, DATE.format(days.first()), DATE.format(days.last()), days.zone())
-                + warnings()
-                + "<div class=\"tiles\">"
-                + tile(Html.escape(report.heading()), "", report.total().shown())
-                + (movement != null
-                        ? tile("Against the period before", movement.figure().asLong(0) > 0 ? "+" : "", movement)
-                        : "")
-                + "</div>\n<p class=\"faint\">" + Html.escape(report.unit()) + "</p>\n"
-                + report.sections().stream().map(ReportPage::section).collect(Collectors.joining());
+                + report.parts().stream().map(ReportPage::part).collect(Collectors.joining("<hr>\n"));
         try (InputStream template = Objects.requireNonNull(ReportPage.class.getResourceAsStream("page.html"))) {
             // Escaped text holds no comment, so one value cannot bring in another's place.
             return new String(template.readAllBytes(), UTF_8)
@@ -44,20 +37,32 @@ record ReportPage(Report report) {
         }
     }
 
-    private String warnings() {
-        return (report.days().areOver()
+    private static String part(Part part) {
+        Answer movement = part.movement() == null ? null : part.movement().shown();
+        return warnings(part)
+                + "<div class=\"tiles\">"
+                + tile(Html.escape(part.heading()), "", part.total().shown())
+                + (movement != null
+                        ? tile("Against the period before", movement.figure().asLong(0) > 0 ? "+" : "", movement)
+                        : "")
+                + "</div>\n<p class=\"faint\">" + Html.escape(part.unit()) + "</p>\n"
+                + part.sections().stream().map(ReportPage::section).collect(Collectors.joining());
+    }
+
+    private static String warnings(Part part) {
+        return (part.days().areOver()
                         ? ""
                         : "<p class=\"warning\">The period is not over. These figures reach to "
-                                + report.days().end() + ".</p>\n")
-                + Answer.noteOnWatch(Stream.of(report.total()))
+                                + part.days().end() + ".</p>\n")
+                + Answer.noteOnWatch(Stream.of(part.total()))
                         .map(note -> "<p class=\"warning\">" + Html.escape(note) + "</p>\n")
                         .orElse("")
-                + (report.missingMinutes() == 0
+                + (part.missingMinutes() == 0
                         ? ""
                         : String.format(
                                 Locale.ROOT,
                                 "<p class=\"warning\">%,d minutes of this period have no counts, and are left out.</p>\n",
-                                report.missingMinutes()));
+                                part.missingMinutes()));
     }
 
     private static String tile(String name, String sign, Answer answer) {
@@ -124,11 +129,8 @@ record ReportPage(Report report) {
     }
 
     private String qualities() {
-        return Stream.concat(
-                        Stream.of(report.total(), report.movement()).filter(Objects::nonNull),
-                        report.sections().stream()
-                                .flatMap(section -> section.lines().stream())
-                                .map(Line::answer))
+        return report.parts().stream()
+                .flatMap(Part::answers)
                 .map(answer -> answer.shown().quality())
                 .distinct()
                 .sorted()

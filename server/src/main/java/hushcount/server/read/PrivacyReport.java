@@ -191,8 +191,10 @@ public final class PrivacyReport {
         report.put("caps", describe(calibration.parameters().capsOf(keyIndex)));
         if (!key.rule().equals(RollupRule.PLAIN)) {
             report.put("from_catalogue", key.rule().fromCatalogue());
-            // A filter's values may name a label or an unreleased album, which a token's scope would hide.
+            // A filter's values may name a label or an unreleased album, which a token's scope would hide. Types do
+            // not.
             report.put("filtered_by", key.rule().where().keySet());
+            Optional.ofNullable(key.rule().where().get("type")).ifPresent(types -> report.put("types", types));
             report.put("publish", key.rule().publishing().name().toLowerCase(Locale.ROOT));
         }
         report.put("floor", calibration.floor(keyIndex));

@@ -1,0 +1,50 @@
+// Pages under the layout of examples/tidewell.toml: daily plays by artist, and hourly saves by album. There is no noise.
+import { test } from "node:test";
+import { follow, shows, startDashboard } from "./browser.js";
+
+const OWN = "from_catalogue = true, share = 0.1, points = 100, per_key = 4";
+const { cluster, open } = await startDashboard(
+  `privacy.epsilon = 1e7
+estimate.share = 0
+rollups = [
+  { key = ["track"], share = 0.1 },
+  { key = ["artist"], where = { type = "play" }, publish = "daily", ${OWN} },
+  { key = ["album"], where = { type = "save" }, publish = "hourly", ${OWN} },
+]`,
+  "2026-03-05T22:00:00Z",
+);
+await cluster.call("operator", "catalogue", [{ track: "a1", artist: "Ada", artist_id: "7", album: "Low Tide" }]);
+for (const time of ["2026-03-06T05:00:00Z", "2026-03-07T01:00:00Z"]) {
+  await cluster.advanceTo(time);
+  await cluster.play(500, { track: "a1", region: "US", type: "play", time });
+  await cluster.play(40, { track: "a1", region: "US", type: "save", time });
+}
+await cluster.advanceTo("2026-03-07T02:30:00Z");
+
+test("opens an artist with her own rollup, and offers the sum of her tracks", async () => {
+  const page = await open({ page: "artist", name: "Ada", from: "2026-03-06" });
+  await shows(page, "#profile-totals", /500.*\(only play\) from 2026-03-06 to 2026-03-06/);
+  await shows(page, "#profile-note", "counts through 2026-03-06 23:59 UTC");
+  await page.locator("#trends").press("ArrowLeft");
+  await shows(page, "#trends-readout", /^03-06Ada 500 /);
+  await follow(page, "All events, live");
+  await shows(page, "#profile-totals .value", /^1,080$/);
+});
+
+test("opens an album with all its events, and offers its saves", async () => {
+  const page = await open({ page: "album", name: "Low Tide", from: "2026-03-06" });
+  await shows(page, "#profile-totals .value", /^1,080$/);
+  await follow(page, "Only save, hourly");
+  await shows(page, "#profile-totals .value", /^80$/);
+});
+
+test("adds up tracks, and says why, for days that the rollup does not have", async () => {
+  for (const days of [
+    { from: "2026-03-05", zone: "UTC" },
+    { from: "2026-03-06", zone: "America/New_York" },
+  ]) {
+    const page = await open({ page: "artist", name: "Ada", ...days });
+    await shows(page, "#profile-totals .value", /^1,080$/);
+    await shows(page, "#profile-note", "These figures add up its tracks");
+  }
+});
