@@ -65,7 +65,7 @@ record Report(Map<String, String> subject, Days days, List<Part> parts, List<Str
         RowWriter rows = RowFormat.CSV.open(out, Answer.columnsAfter(names, watched), Map.of());
         String title = String.join(", ", subject.values());
         for (Part part : parts) {
-            String prefix = part.type.isEmpty() ? "" : part.type + " ";
+            String prefix = part.type.isEmpty() ? "" : part.type + "_";
             rows.write(part.total.cellsAfter(watched, prefix + "total", title, ""));
             if (part.movement != null) {
                 rows.write(part.movement.cellsAfter(watched, prefix + "movement", title, ""));

@@ -223,7 +223,7 @@ class CatalogueRollupsIT {
 
         assertThat(Stream.of("count", "estimate_low", "estimate", "estimate_high", "refused_percent")
                         .map(column -> ranked.required(column).asInt()))
-                .containsExactly(480, 546, 600, 665, 20);
+                .containsExactly(480, 546, 600, 40 * FANS, 20);
         assertThat(period.findValue("change_estimate").asInt()).isEqualTo(600);
         assertThat(analyst.read("/v1/counts?artist=Ada")
                         .require()

@@ -63,10 +63,10 @@ class ReportOfRollupsIT {
                         "reach to 2026-03-06T23:59:00Z",
                         "Total play events",
                         "Total events of every type",
-                        "\nplay total,Harbour,,630,",
-                        "\nplay day,2026-03-06,,630,",
-                        "\nplay artist,Ada,,600,",
-                        "\nplay artist,Bo,,60,",
+                        "\nplay_total,Harbour,,630,",
+                        "\nplay_day,2026-03-06,,630,",
+                        "\nplay_artist,Ada,,600,",
+                        "\nplay_artist,Bo,,60,",
                         "\ntotal,Harbour,,");
     }
 
@@ -78,14 +78,14 @@ class ReportOfRollupsIT {
                 .strip();
 
         assertThat(report(service.cli(Role.ANALYST).with("HUSHCOUNT_TOKEN", token)))
-                .contains("\nplay artist,Ada,,600,", "\nartist,Bo,,")
-                .doesNotContain("play artist,Bo");
+                .contains("\nplay_artist,Ada,,600,", "\nartist,Bo,,")
+                .doesNotContain("play_artist,Bo");
     }
 
     @Test
     void localDaysHaveOnlyTheSumOfTracks() throws IOException {
         assertThat(report(service.cli(Role.ANALYST), "--zone", "America/New_York"))
                 .contains("\ntotal,Harbour,,")
-                .doesNotContain("play total");
+                .doesNotContain("play_total");
     }
 }
