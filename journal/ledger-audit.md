@@ -13,4 +13,6 @@ These choices were made by reasoning, and the figures are arithmetic.
 | The way out | Abandoning the day | Overruling one copy by the other two. They may not have come to that slot yet, and an operator cannot tell a false alarm from a bug. |
 | Audit or erasure, if only one can be had | Erasure | Keeping listeners past their day breaks a promise for certain, and skipping an audit only if there is also a bug. |
 
+[N201](bugs/N201.md) has since added an audit before each release for small shards, and shortened the intervals.
+
 **What it does to the fault checker.** A bug that is planted in the judge now halts the cluster, and the checker sees no breach of the caps. So the planted bugs for the caps are in `CapRule`, which judge and audit share.
