@@ -1,10 +1,13 @@
-# A212: after a rollback, `latest` goes back until the store has answered
+# A212: after a rollback, `latest` went back until the store had answered
 
-**Found by** a model that read the manual against the promises. It is open.
+**Found by** a model that read the manual against the promises.
 
-**Cause.** Only the leader's memory knows that releases wait for the store. Readers go by the view, which looks sound.
+**How it showed.** The manual said both that `latest` never goes back and that it can. It was found by reading.
 
-**Weighed, and not built.** A new leader could log that its salt is lost before it serves a view. But logging anything before the nodes' first reports hides a node that is one
-version ahead, which is another sign of a rollback. Or each node could ask the store itself after its start, and give 503 for `latest` until it has an answer or sees a new salt. That looks sound.
+**Cause.** Only the leader's memory knew that releases waited for the store. Readers went by the view, which looked sound.
 
-**Test.** `ControllerLeaderTest.noMinuteIsCalledTheLatestUntilTheStoreHasAnswered`, which is expected to fail.
+**Fix.** Each node asks the store after its start, and gives 503 for `latest` until it has an answer, or sees a new release or a new custody of the salt. The leader could instead have logged its doubt. But logging anything before the nodes' first reports hides a node that is one version ahead, which is another sign of a rollback.
+
+**Cost.** While the store is down, a node that restarts refuses `latest` until the next release at most, and after a power cut for as long as releases wait. Reads that name a minute go on.
+
+**Tests.** `StartCheckTest`, `ObjectStoreIT.aSilentStoreHoldsReleasesBackOnlyAfterAPowerCut`.

@@ -117,6 +117,8 @@ public final class Services implements AutoCloseable {
             Peers anyCell = new RelayedPeers(env, peers, rosters::cells);
             DeadNodes.serve(peers, raft);
             link = running.keep(new ControllerLink(env, peers, rosters, directory));
+            ReleaseMarks marks = new ReleaseMarks(env, genesis, buckets);
+            link.checkStartAgainst(marks);
             wallClock = new SampledClock(env, clockIsSynchronized, peers);
             link.onChange(this::findOwnLedgerGroup);
             link.onChange(() ->
@@ -160,7 +162,7 @@ public final class Services implements AutoCloseable {
                     counter.reader(),
                     new KnownKeysDrafter(env, new KeyHasher(genesis.countKey()), counter.reader(), files, heap),
                     files,
-                    new ReleaseMarks(env, genesis, buckets)));
+                    marks));
             ingest = running.keep(new IngestService(
                     env,
                     genesis,

@@ -23,6 +23,11 @@ public interface ClusterView {
         return age().compareTo(LEASE.multipliedBy(2)) < 0;
     }
 
+    /** False until this node knows that the cluster has not started from disks that were put back, if a store can tell. */
+    default boolean hasCheckedStart() {
+        return true;
+    }
+
     /** The real time, also on a test clock, by which tokens expire. One wrong clock must not decide that. */
     default RealTime realTime(Clock machine) {
         return RealTime.at(machine.currentTimeMillis());

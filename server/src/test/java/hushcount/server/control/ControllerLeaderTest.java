@@ -72,7 +72,7 @@ class ControllerLeaderTest implements Peers {
     private Environment env = Environment.SYSTEM;
     private String self = "n1";
     private int silentFromMinute;
-    private boolean keepersGrant = true;
+
     private CompletableFuture<Integer> storesMark = CompletableFuture.completedFuture(0);
     private ViewBoard board = new ViewBoard();
     private ControllerLeader leadership;
@@ -300,21 +300,6 @@ class ControllerLeaderTest implements Peers {
     }
 
     @Test
-    @KnownBug(ids = "A212", shownBy = "a latest minute while the store is awaited")
-    void noMinuteIsCalledTheLatestUntilTheStoreHasAnswered() throws Exception {
-        addStore();
-        closeMinute();
-        keepersGrant = false;
-        storesMark = new CompletableFuture<>();
-        restart();
-        closeMinute();
-        assertThat(leadership.storeCheck().waitsBecause()).isPresent();
-        assertThat(posted().latestKnown())
-                .as("a latest minute while the store is awaited")
-                .isFalse();
-    }
-
-    @Test
     void aStoreThatIsAddedAndKnowsALaterReleaseHaltsTheCluster() throws Exception {
         storesMark = CompletableFuture.completedFuture(FIRST_MINUTE + 5);
         addStore();
@@ -441,8 +426,7 @@ class ControllerLeaderTest implements Peers {
     @Override
     public CompletableFuture<byte[]> call(Lane lane, String node, int method, byte[] request, Duration timeout) {
         if (method == PeerMethod.CLAIM_SALT) {
-            return CompletableFuture.completedFuture(
-                    Json.write(new SaltKeeper.Answer(NODES.indexOf(node), keepersGrant)));
+            return CompletableFuture.completedFuture(Json.write(new SaltKeeper.Answer(NODES.indexOf(node), true)));
         }
         assertThat(method).isEqualTo(PeerMethod.WITNESS);
         Witness.Request asked = Json.read(request, Witness.Request.class);

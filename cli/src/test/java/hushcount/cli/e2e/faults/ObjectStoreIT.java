@@ -257,6 +257,9 @@ class ObjectStoreIT {
             drill.awaitSettled();
             drill.setClock(drill.now().plus(ofMinutes(1)));
             assertThat(drill.awaitWithheld("only the object store").halted()).isFalse();
+            assertThat(drill.latest())
+                    .as("the latest minute of disks that may have been put back")
+                    .isEmpty();
             drill.send(100);
             drill.run("admin", "recover", "--confirm", "skip-store-check").ok();
             drill.playMinute();

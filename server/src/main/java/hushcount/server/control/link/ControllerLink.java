@@ -17,6 +17,8 @@ import hushcount.server.control.orders.Protocol;
 import hushcount.server.control.orders.Protocol.Order;
 import hushcount.server.control.orders.Protocol.Outcome;
 import hushcount.server.control.witness.Generations;
+import hushcount.server.control.witness.OutsideWitness;
+import hushcount.server.control.witness.StartCheck;
 import hushcount.server.control.witness.Witness;
 import hushcount.server.identity.NodeDirectory;
 import hushcount.server.peer.PeerMethod;
@@ -56,6 +58,7 @@ public final class ControllerLink implements ClusterView, ControllerClient, Auto
     private final ExecutorService witnessWriter;
 
     private volatile @Nullable Reporter reporter;
+    private volatile @Nullable StartCheck startCheck;
 
     public ControllerLink(Environment env, Peers peers, RosterKeeper rosters, NodeDirectory directory)
             throws IOException {
@@ -94,6 +97,17 @@ public final class ControllerLink implements ClusterView, ControllerClient, Auto
     @Override
     public @Nullable View current() {
         return views.current();
+    }
+
+    public void checkStartAgainst(OutsideWitness store) {
+        startCheck = new StartCheck(env, store);
+        views.onChange(this::hasCheckedStart);
+    }
+
+    @Override
+    public boolean hasCheckedStart() {
+        StartCheck check = startCheck;
+        return check == null || check.hasPassedAt(current());
     }
 
     @Override

@@ -80,7 +80,7 @@ public final class Releases {
     }
 
     public Release latest() {
-        return latestIn(freshView());
+        return confirmed(controller.freshView());
     }
 
     /** Reads the newest release that this node knows while that is confirmed as the latest, and again if it was not. */
@@ -101,7 +101,11 @@ public final class Releases {
     }
 
     private Release confirmed(CompletableFuture<View> fresh) {
-        return latestIn(Waiting.await(env, fresh, FOR_CONTROLLER, UNSURE));
+        View view = Waiting.await(env, fresh, FOR_CONTROLLER, UNSURE);
+        if (!views.hasCheckedStart()) {
+            throw new Refusal(503, UNSURE);
+        }
+        return latestIn(view);
     }
 
     public static Release latestIn(View view) {
