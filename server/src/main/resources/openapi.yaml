@@ -454,7 +454,7 @@ paths:
       parameters:
         - {name: file, in: path, required: true, description: "DAY.plan, DAY.SHARD for a counter shard, or the controller's file.", schema: {type: string}, example: 2026-03-05.plan}
       responses:
-        "200": {description: Encrypted for the cluster's ca.key., content: {application/octet-stream: {}}}
+        "200": {description: "Encrypted for the cluster's ca.key, except TIME.editions, which lists the days that TIME.catalogue serves.", content: {application/octet-stream: {}}}
         default: {$ref: "#/components/responses/Problem"}
     post:
       summary: Restore one file of a backup, the day's plan first (role operator)

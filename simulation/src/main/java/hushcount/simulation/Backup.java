@@ -74,7 +74,8 @@ final class Backup {
                                                 true,
                                                 false,
                                                 false),
-                                        new ByteArrayInputStream(file.getValue()));
+                                        new ByteArrayInputStream(file.getValue()),
+                                        _ -> {});
                     }));
         }
     }

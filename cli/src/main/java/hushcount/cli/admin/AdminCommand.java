@@ -21,6 +21,7 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -304,12 +305,30 @@ public final class AdminCommand {
                     BackupPlace place,
             @Option(names = "--day", paramLabel = "DAY", split = ",", description = DAYS) @Nullable
                     List<LocalDate> days,
+            @Option(
+                            names = "--settings-only",
+                            description =
+                                    "Restore the settings, tokens and catalogue, but no day. After a rollback, do that before you abandon the day.")
+                    boolean settingsOnly,
             @Mixin HistoryChoice histories,
             @Mixin AuthorityKey key)
             throws IOException {
+        if (settingsOnly && days != null) {
+            throw Failure.misuse("--settings-only restores no day, so leave out --day");
+        }
         try (place) {
-            new Restore(place, place.open(), new Uploads(connection.api(Role.OPERATOR), key.file(connection)))
-                    .run(days == null ? List.of() : days, histories.ids);
+            BackupFolder folder = place.open();
+            Optional<Api> owner = key.inPlaceOfUnknownToken(connection);
+            if (owner.isPresent()) {
+                new Restore(place, folder, new Uploads(owner.get(), key.file(connection))).bringTokensBack();
+            }
+            Restore restore =
+                    new Restore(place, folder, new Uploads(connection.api(Role.OPERATOR), key.file(connection)));
+            if (settingsOnly) {
+                restore.runWithoutDays();
+            } else {
+                restore.run(days == null ? List.of() : days, histories.ids);
+            }
         }
     }
 

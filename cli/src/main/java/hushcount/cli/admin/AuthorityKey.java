@@ -10,7 +10,9 @@ import hushcount.server.tls.Certificates;
 import hushcount.server.tls.OwnersProof;
 import hushcount.server.view.Progress;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import tools.jackson.databind.JsonNode;
@@ -44,6 +46,20 @@ final class AuthorityKey {
         }
         claim(connection);
         return api.admin(order);
+    }
+
+    /** A cluster that was created again knows only its first tokens, so until it is restored it takes this key's proof for one. */
+    Optional<Api> inPlaceOfUnknownToken(Connection connection) throws IOException {
+        Path file = file(connection);
+        if (file == null || !isUnknown(connection.api(Role.OPERATOR)) || !Files.exists(file)) {
+            return Optional.empty();
+        }
+        Api owner = connection.apiWith(OwnersProof.AS_TOKEN + OwnersProof.make(Certificates.readKey(file)));
+        return isUnknown(owner) ? Optional.empty() : Optional.of(owner);
+    }
+
+    private static boolean isUnknown(Api api) {
+        return api.read(BackupFolder.PATH).status() == 401;
     }
 
     /** Tells a cluster that waits for a restore that none will come. */

@@ -8,6 +8,7 @@ import hushcount.cli.api.Api;
 import hushcount.cli.api.Failure;
 import hushcount.cli.setup.PrivateFiles;
 import hushcount.server.admin.DayBackups;
+import hushcount.server.admin.EditionNote;
 import hushcount.server.store.Directories;
 import java.io.Closeable;
 import java.io.IOException;
@@ -15,8 +16,11 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -46,7 +50,7 @@ record Backup(BackupPlace place, BackupFolder backups, Api api) {
             }
             String catalogue = contents.catalogue();
             if (catalogue != null) {
-                parts.attempt(catalogue, () -> replaceCatalogue(catalogue));
+                parts.attempt(catalogue, () -> replaceCatalogue(catalogue, contents));
             }
             boolean changed = false;
             for (LocalDate day : chosen.isEmpty() ? contents.days() : chosen) {
@@ -59,14 +63,16 @@ record Backup(BackupPlace place, BackupFolder backups, Api api) {
         }
     }
 
-    /** Only the newest is ever restored, and each may be large. */
-    private void replaceCatalogue(String file) throws IOException {
+    private void replaceCatalogue(String file, DayBackups.Contents contents) throws IOException {
+        Optional<EditionNote> note = BackupFolder.noteOf(file, api);
         replace(file, DayBackups.CATALOGUE_SUFFIX);
-        for (Path older :
-                backups.files(DayBackups.CATALOGUE_SUFFIX).stream().skip(1).toList()) {
-            Files.delete(older);
+        if (note.isPresent()) {
+            Set<LocalDate> days = new HashSet<>(place.days());
+            days.addAll(contents.days());
+            place.checkpoints().forEach(stored -> days.add(LocalDate.ofEpochDay(stored.day())));
+            place.catalogues().note(file, note.get());
+            place.catalogues().tidyUp(file, days);
         }
-        place.checkIn();
     }
 
     private void replace(String file, String suffix) throws IOException {

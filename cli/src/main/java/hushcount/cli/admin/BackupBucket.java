@@ -1,5 +1,6 @@
 package hushcount.cli.admin;
 
+import hushcount.server.admin.CatalogueShelf;
 import hushcount.server.admin.DayBackups;
 import hushcount.server.backup.continuous.Checkpoint;
 import hushcount.server.bucket.Bucket;
@@ -15,12 +16,10 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
 import java.time.LocalDate;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +31,7 @@ final class BackupBucket implements BackupPlace {
 
     private final StoreAddress address;
     private final Bucket bucket;
-    private final Set<String> checkedOut = new HashSet<>();
+
     private NavigableMap<String, Long> sizes = new TreeMap<>();
     private @Nullable Path workingCopy;
 
@@ -46,6 +45,11 @@ final class BackupBucket implements BackupPlace {
     }
 
     @Override
+    public String argument() {
+        return "'" + address + "'";
+    }
+
+    @Override
     public BackupFolder open() throws IOException {
         close();
         sizes = DayBackups.namesIn(bucket);
@@ -54,7 +58,7 @@ final class BackupBucket implements BackupPlace {
             download(DayBackups.LABEL);
         }
         for (String name : sizes.keySet()) {
-            if (!name.contains("/")) {
+            if (name.endsWith(DayBackups.CONTROLLER_SUFFIX)) {
                 download(name);
             }
         }
@@ -63,10 +67,7 @@ final class BackupBucket implements BackupPlace {
 
     @Override
     public List<LocalDate> days() {
-        return sizes.keySet().stream()
-                .filter(name -> name.contains("/"))
-                .map(name -> LocalDate.parse(name.substring(0, name.indexOf('/'))))
-                .distinct()
+        return DayBackups.daysAmong(sizes.keySet()).stream()
                 .filter(this::isFinished)
                 .toList();
     }
@@ -93,7 +94,6 @@ final class BackupBucket implements BackupPlace {
         for (LocalDate earlier : folder().days()) {
             Directories.deleteTree(folder().folder(earlier).path());
         }
-        checkedOut.removeIf(name -> name.contains("/"));
         if (isFinished(day)) {
             for (String name : sizes.keySet()) {
                 if (name.startsWith(day + "/")) {
@@ -120,12 +120,16 @@ final class BackupBucket implements BackupPlace {
                 Files.setLastModifiedTime(root.resolve(name), UNCHANGED);
             }
         }
-        for (String name : List.copyOf(checkedOut)) {
-            if (name.endsWith(DayBackups.CATALOGUE_SUFFIX) && !present.contains(name)) {
-                bucket.delete(name);
-                checkedOut.remove(name);
-            }
-        }
+    }
+
+    @Override
+    public CatalogueShelf catalogues() {
+        return CatalogueShelf.in(bucket);
+    }
+
+    @Override
+    public Path checkOutCatalogue(String file) throws IOException {
+        return download(file);
     }
 
     @Override
@@ -145,7 +149,6 @@ final class BackupBucket implements BackupPlace {
         try (InputStream in = bucket.get(name)) {
             Files.copy(in, file, StandardCopyOption.REPLACE_EXISTING);
         }
-        checkedOut.add(name);
         return Files.setLastModifiedTime(file, UNCHANGED);
     }
 
@@ -154,7 +157,6 @@ final class BackupBucket implements BackupPlace {
         if (workingCopy != null) {
             Directories.deleteTree(workingCopy);
         }
-        checkedOut.clear();
     }
 
     @Override

@@ -1,6 +1,7 @@
 package hushcount.cli.admin;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -8,17 +9,22 @@ import hushcount.cli.api.Api;
 import hushcount.cli.api.Failure;
 import hushcount.cli.setup.PrivateFiles;
 import hushcount.formats.Json;
+import hushcount.server.admin.CatalogueShelf;
 import hushcount.server.admin.DayBackups;
+import hushcount.server.admin.EditionNote;
 import hushcount.server.backup.continuous.Checkpoint;
 import hushcount.server.store.Directories;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
+import java.util.Collection;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -46,6 +52,36 @@ record BackupFolder(Path root, String name) implements BackupPlace {
     }
 
     @Override
+    public Path checkOutCatalogue(String file) {
+        return root.resolve(file);
+    }
+
+    @Override
+    public CatalogueShelf catalogues() {
+        return new CatalogueShelf() {
+            @Override
+            protected Collection<String> names() throws IOException {
+                return BackupFolder.this.names().toList();
+            }
+
+            @Override
+            protected InputStream open(String file) throws IOException {
+                return Files.newInputStream(root.resolve(file));
+            }
+
+            @Override
+            protected void write(String file, byte[] content) throws IOException {
+                PrivateFiles.write(root.resolve(file), new String(content, UTF_8));
+            }
+
+            @Override
+            protected void delete(String file) throws IOException {
+                Files.deleteIfExists(root.resolve(file));
+            }
+        };
+    }
+
+    @Override
     public String toString() {
         return name;
     }
@@ -64,6 +100,14 @@ record BackupFolder(Path root, String name) implements BackupPlace {
 
     static DayBackups.Contents contentsOf(Api api) {
         return Json.MAPPER.treeToValue(api.read(PATH).require(), DayBackups.Contents.class);
+    }
+
+    /** Empty if the catalogue has just been replaced, or a node of 4.0.0 answers. */
+    static Optional<EditionNote> noteOf(String catalogue, Api api) {
+        Api.Response answer = api.read(PATH + "/" + EditionNote.nameBeside(catalogue));
+        return answer.status() == 404
+                ? Optional.empty()
+                : Optional.of(Json.MAPPER.treeToValue(answer.require(), EditionNote.class));
     }
 
     Path label() {

@@ -1,11 +1,13 @@
 package hushcount.cli.admin;
 
 import hushcount.cli.api.LocalPaths;
+import hushcount.server.admin.CatalogueShelf;
 import hushcount.server.admin.DayBackups;
 import hushcount.server.backup.continuous.Checkpoint;
 import hushcount.server.settings.StoreAddress;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.NavigableSet;
@@ -34,8 +36,13 @@ interface BackupPlace extends Closeable {
         }
     }
 
-    /** The folder to work on, with all files but the days'. */
+    /** The folder to work on, with the controller's files. */
     BackupFolder open() throws IOException;
+
+    /** As a command is given it. */
+    default String argument() {
+        return toString();
+    }
 
     /** Those that {@code admin backup} has saved. */
     List<LocalDate> days() throws IOException;
@@ -50,6 +57,10 @@ interface BackupPlace extends Closeable {
 
     /** The folder of the day that was checked out before may be gone afterwards. */
     DayFolder checkOut(LocalDate day) throws IOException;
+
+    CatalogueShelf catalogues();
+
+    Path checkOutCatalogue(String file) throws IOException;
 
     /** Saves what has changed in the folder. */
     default void checkIn() throws IOException {}

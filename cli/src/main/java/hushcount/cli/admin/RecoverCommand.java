@@ -81,23 +81,28 @@ final class RecoverCommand implements Callable<Integer> {
         if (node != null && leadOutWithoutController(node, ways)) {
             return 0;
         }
-        Api api = admin.connection.api(Role.OPERATOR);
+        Api api = key.inPlaceOfUnknownToken(admin.connection).orElse(admin.connection.api(Role.OPERATOR));
         Trouble trouble = examine(api);
-        Name last = null;
+        // An earlier run may have ended between the abandonment and its restore.
+        boolean owesRestore = backup != null && mayGive(Name.RESTORE);
+        String justRestored = null;
         while (true) {
-            // Restoring again brings more back only after another order.
-            BackupPlace unrestored = last == Name.RESTORE ? null : backupPlace(api);
-            boolean mayLackSettings = trouble.kind() == Kind.NONE && last == Name.ABANDON_DAY;
-            List<WayOut> offered = new ArrayList<>(
-                    mayLackSettings && unrestored != null
-                            ? List.of(ways.restore(unrestored))
-                            : ways.from(trouble, unrestored));
+            // Restoring again brings more back only after another order, or if the restored settings name another
+            // store.
+            BackupPlace place = backupPlace(api);
+            BackupPlace unrestored = place == null || place.argument().equals(justRestored) ? null : place;
             Status status = api.status();
+            List<WayOut> offered = new ArrayList<>(
+                    trouble.kind() == Kind.NONE && owesRestore && unrestored != null
+                            ? List.of(ways.restore(unrestored, false))
+                            : ways.from(trouble, status, unrestored));
             System.out.println("\n" + account(trouble, status));
+            if (place == null && (trouble.kind() == Kind.ROLLED_BACK || trouble.kind() == Kind.COPIED)) {
+                System.out.println(
+                        "The settings, tokens and catalogue may be old ones. If there is a backup, name it with --backup. If not, repeat those changes before you abandon the day.");
+            }
             // A script that does not confirm it may be a rehearsal, which is complete without it.
-            if (status.otherStoreWriter() != null
-                    && status.withheld() == null
-                    && (confirmed == null || confirmed.contains(Name.TAKE_OVER_STORE))) {
+            if (status.otherStoreWriter() != null && status.withheld() == null && mayGive(Name.TAKE_OVER_STORE)) {
                 offered.add(ways.takeOverStore());
             }
             if (offered.isEmpty()) {
@@ -107,25 +112,19 @@ final class RecoverCommand implements Callable<Integer> {
                 throw new Failure("no order is given unasked for a delay that may pass");
             }
             WayOut chosen = choose(offered);
-            give(chosen, trouble);
+            chosen.order().run();
             if (chosen.name() != Name.TAKE_OVER_STORE) {
-                last = chosen.name();
-                trouble = last == Name.RESTORE ? examine(api) : awaitChange(api, trouble);
+                boolean restored = chosen.name() == Name.RESTORE;
+                justRestored = restored && place != null ? place.argument() : null;
+                owesRestore = chosen.name() == Name.ABANDON_DAY || chosen.name() == Name.ABANDON_PAST_DAY || restored;
+                api = admin.connection.api(Role.OPERATOR);
+                trouble = restored ? examine(api) : awaitChange(api, trouble);
             }
         }
     }
 
-    /** A cluster whose disks were emptied takes the days only after the abandonment, and that only after it has taken the tokens. */
-    private void give(WayOut chosen, Trouble trouble) throws IOException {
-        try {
-            chosen.order().run();
-        } catch (Failure e) {
-            if (trouble.kind() != Kind.EMPTIED
-                    || chosen.name() != Name.RESTORE
-                    || ask(admin.connection.api(Role.OPERATOR)).kind() == Kind.EMPTIED) {
-                throw e;
-            }
-        }
+    private boolean mayGive(Name order) {
+        return confirmed == null || confirmed.contains(order);
     }
 
     /** Returns false, having done nothing, if the controller has a leader. */

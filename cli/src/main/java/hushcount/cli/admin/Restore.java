@@ -8,6 +8,7 @@ import hushcount.formats.Json;
 import hushcount.server.admin.DayBackups;
 import hushcount.server.admin.DayBackups.RestoredController;
 import hushcount.server.identity.NodeAddress;
+import hushcount.server.settings.StoreAddress;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,13 +31,42 @@ record Restore(BackupPlace place, BackupFolder backups, Uploads uploads) {
      * @param histories the operator's choices for the days of which the store has several
      */
     void run(List<LocalDate> chosen, List<String> histories) throws IOException {
+        Parts parts = new Parts("restored");
+        runAround(parts, () -> {
+            Set<LocalDate> remaining = new LinkedHashSet<>(chosen.isEmpty() ? place.days() : chosen);
+            remaining.removeAll(new CheckpointRestore(place, uploads, parts).run(chosen, histories));
+            for (LocalDate day : remaining) {
+                parts.attemptIfNeeded(day, () -> restore(place.checkOut(day), !chosen.isEmpty()));
+            }
+        });
+    }
+
+    void runWithoutDays() throws IOException {
+        runAround(new Parts("restored"), () -> {});
+    }
+
+    /** Sends only the newest sound file of the controller, after which the operator's own token is known. */
+    void bringTokensBack() throws IOException {
         var _ = backups.contents(uploads.api());
-        List<LocalDate> days = chosen.isEmpty() ? place.days() : chosen;
+        for (Path file : backups.files(DayBackups.CONTROLLER_SUFFIX)) {
+            try {
+                merge(file, false);
+                return;
+            } catch (Failure e) {
+                System.err.println(e.getMessage());
+            }
+        }
+        throw new Failure("the cluster does not know your token, and no tokens could be restored from " + place);
+    }
+
+    private void runAround(Parts parts, Parts.Work days) throws IOException {
+        StoreAddress storeBefore = backups.contents(uploads.api()).store();
         List<Path> controllerFiles = backups.files(DayBackups.CONTROLLER_SUFFIX);
-        if (days.isEmpty() && controllerFiles.isEmpty() && place.checkpoints().isEmpty()) {
+        if (place.days().isEmpty()
+                && controllerFiles.isEmpty()
+                && place.checkpoints().isEmpty()) {
             throw new Failure(place + " holds no backup. Give the folder that 'admin backup' was given.");
         }
-        Parts parts = new Parts("restored");
         // Revoked tokens and a larger budget must end first, since days take long.
         List<Merged> merged = new ArrayList<>();
         for (Path file : controllerFiles) {
@@ -50,13 +80,16 @@ record Restore(BackupPlace place, BackupFolder backups, Uploads uploads) {
                     "the revocation of " + node.id() + "'s certificate",
                     () -> new CertificateSwap(uploads.api(), uploads.requireKey()).swap(node));
         }
-        for (Path file : backups.files(DayBackups.CATALOGUE_SUFFIX)) {
-            parts.attempt(nameOf(file), () -> uploads.send(file, Map.of()).require());
-        }
-        Set<LocalDate> remaining = new LinkedHashSet<>(days);
-        remaining.removeAll(new CheckpointRestore(place, uploads, parts).run(chosen, histories));
-        for (LocalDate day : remaining) {
-            parts.attemptIfNeeded(day, () -> restore(place.checkOut(day), !chosen.isEmpty()));
+        CatalogueRestore catalogues = new CatalogueRestore(place, uploads, parts);
+        catalogues.restoreNewest();
+        days.run();
+        catalogues.restoreEditions();
+        StoreAddress store = BackupFolder.contentsOf(uploads.api()).store();
+        if (store != null
+                && !store.equals(storeBefore)
+                && !(place instanceof BackupBucket bucket && bucket.address().equals(store))) {
+            System.out.println(
+                    "The restored settings name the store '" + store + "', which may hold more. Restore from it too.");
         }
         finish(merged);
         parts.requireAll();

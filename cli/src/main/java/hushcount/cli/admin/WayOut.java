@@ -16,6 +16,7 @@ record WayOut(Name name, String command, String condition, String cost, Parts.Wo
         BEGIN,
         NO_BACKUP,
         ABANDON_DAY,
+        ABANDON_PAST_DAY,
         DECLARE_MOVED,
         SKIP_STORE_CHECK,
         DECLARE_DEAD,

@@ -2,9 +2,13 @@ package hushcount.cli.admin;
 
 import hushcount.cli.admin.WayOut.Name;
 import hushcount.cli.api.Failure;
+import hushcount.server.admin.Status;
 import hushcount.server.admin.Trouble;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -29,16 +33,19 @@ record WaysOut(
     private static final String REST_OF_DAY =
             "Today's releases end where they stand. Unpublished events are dropped, and none is taken until midnight UTC.";
 
+    private static final String NO_OTHER_WAY = "You have read the reason above. No other way ends the halt.";
+
     /** @param backup null if there is none that could bring anything back */
-    List<WayOut> from(Trouble trouble, @Nullable BackupPlace backup) {
+    List<WayOut> from(Trouble trouble, Status status, @Nullable BackupPlace backup) {
         String gone = String.join(", ", trouble.nodes()) + " cannot be brought back, which would lose nothing.";
         return switch (trouble.kind()) {
             case NONE -> List.of();
             case UNCLAIMED -> restoreOr(backup, firstStart(), withoutBackup());
-            case EMPTIED -> restoreOr(backup, withoutBackup());
+            case EMPTIED -> restoreSettingsOr(backup, withoutBackup());
+            case BEGUN_BEFORE -> abandonLostDaysOr(status);
             case UNBEGUN ->
-                List.of(
-                        abandon("The lost cluster may have run today, by UTC."),
+                abandonLostDaysOr(
+                        status,
                         new WayOut(
                                 Name.BEGIN,
                                 "begin",
@@ -46,7 +53,8 @@ record WaysOut(
                                 SECOND_BUDGET,
                                 () -> admin.begin(false, key)));
             case COPIED ->
-                List.of(
+                restoreSettingsOr(
+                        backup,
                         abandon("The folders may be old, and no silent node of the controller has its original."),
                         new WayOut(
                                 Name.DECLARE_MOVED,
@@ -54,7 +62,8 @@ record WaysOut(
                                 "You copied the folders of stopped nodes, and the originals have not run since and never will.",
                                 SECOND_BUDGET,
                                 admin::declareMoved));
-            case DAY_SPOILED -> List.of(abandon("You have read the reason above. There is no other way."));
+            case DAY_SPOILED -> List.of(abandon(NO_OTHER_WAY));
+            case ROLLED_BACK -> restoreSettingsOr(backup, abandon(NO_OTHER_WAY));
             case AWAITS_STORE ->
                 List.of(new WayOut(
                         Name.SKIP_STORE_CHECK,
@@ -91,13 +100,13 @@ record WaysOut(
         };
     }
 
-    WayOut restore(BackupPlace backup) {
+    WayOut restore(BackupPlace backup, boolean settingsOnly) {
         return new WayOut(
                 Name.RESTORE,
-                "restore " + (backup instanceof BackupBucket bucket ? "'" + bucket.address() + "'" : backup),
+                "restore " + backup.argument() + (settingsOnly ? " --settings-only" : ""),
                 "That is the newest backup.",
                 "Nothing. It undoes no change that the cluster remembers.",
-                () -> admin.restore(backup, null, histories, key));
+                () -> admin.restore(backup, null, settingsOnly, histories, key));
     }
 
     WayOut takeOverStore() {
@@ -130,8 +139,33 @@ record WaysOut(
     }
 
     private List<WayOut> restoreOr(@Nullable BackupPlace backup, WayOut... others) {
-        return Stream.concat(Stream.ofNullable(backup).map(this::restore), Stream.of(others))
-                .toList();
+        return before(others, Stream.ofNullable(backup).map(place -> restore(place, false)));
+    }
+
+    /** Once the halt ends, tomorrow may be planned at any moment, and must not be from the old settings. */
+    private List<WayOut> restoreSettingsOr(@Nullable BackupPlace backup, WayOut... others) {
+        return before(others, Stream.ofNullable(backup).map(place -> restore(place, true)));
+    }
+
+    /** A cluster that waits to begin withholds the minute at which it was started. */
+    private List<WayOut> abandonLostDaysOr(Status status, WayOut... others) {
+        Instant clock = status.clock();
+        Stream<WayOut> sparingToday = Stream.ofNullable(status.withheld())
+                .map(withheld -> LocalDate.ofInstant(withheld.minute(), ZoneOffset.UTC))
+                .filter(day -> clock != null && day.isBefore(LocalDate.ofInstant(clock, ZoneOffset.UTC)))
+                .map(day -> new WayOut(
+                        Name.ABANDON_PAST_DAY,
+                        "abandon-day " + day,
+                        "The lost cluster did not run after " + day + ", by UTC.",
+                        SECOND_BUDGET,
+                        () -> admin.abandonDay(day, false, key)));
+        return before(
+                others,
+                Stream.concat(Stream.of(abandon("The lost cluster may have run today, by UTC.")), sparingToday));
+    }
+
+    private static List<WayOut> before(WayOut[] others, Stream<WayOut> first) {
+        return Stream.concat(first, Stream.of(others)).toList();
     }
 
     private WayOut firstStart() {

@@ -7,6 +7,7 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import hushcount.formats.Json;
 import hushcount.server.admin.DayBackups;
+import hushcount.server.admin.EditionNote;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -233,7 +234,12 @@ class BackupFolderIT {
                 askedForLastShard.complete(null);
                 lastShard.join();
             }
-            reply(exchange, 200, name.getBytes(UTF_8));
+            reply(
+                    exchange,
+                    200,
+                    name.endsWith(EditionNote.SUFFIX)
+                            ? Json.write(new EditionNote(List.of(new EditionNote.Entry(DAY, ""))))
+                            : name.getBytes(UTF_8));
         } else if (!body.equals(name)) {
             reply(exchange, 400, Json.write(Map.of("detail", name + " is damaged.")));
         } else if (expired && name.equals(PLAN)) {

@@ -10,6 +10,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -20,7 +21,7 @@ import tools.jackson.databind.annotation.JsonNaming;
 /**
  * Takes backups out of the cluster and puts them back. A closed day is one file {@code DAY.plan} and one file {@code
  * DAY.SHARD} for each counter shard. Settings, tokens, the audit log and the spent budget are the file {@code
- * TIME.controller}, and the catalogue is {@code TIME.catalogue}. The methods block, and throw {@link Refusal}.
+ * TIME.controller}, and the catalogue is {@code TIME.catalogue}, with an {@link EditionNote}. The methods block, and throw {@link Refusal}.
  */
 public interface DayBackups {
     /** The file that names the cluster of a folder of backups. */
@@ -122,6 +123,20 @@ public interface DayBackups {
         return sizes;
     }
 
+    /** The days that have a folder among those names. */
+    static List<LocalDate> daysAmong(Collection<String> names) {
+        return names.stream()
+                .filter(name -> name.contains("/"))
+                .map(name -> LocalDate.parse(name.substring(0, name.indexOf('/'))))
+                .distinct()
+                .toList();
+    }
+
+    /** Claims heap for the rest of a request, or refuses it. */
+    interface Heap {
+        void reserve(long bytes) throws InterruptedException;
+    }
+
     Contents contents();
 
     void export(String file, OutputStream out) throws IOException;
@@ -130,5 +145,5 @@ public interface DayBackups {
      * Gives the answer's body. A day's plan must come before its shards, unless the cluster has the day with an earlier end; see
      * {@link #SHARDS_FIRST}.
      */
-    Object restore(Upload upload, InputStream in) throws IOException;
+    Object restore(Upload upload, InputStream in, Heap heap) throws IOException, InterruptedException;
 }

@@ -18,10 +18,14 @@ public record Trouble(Kind kind, List<String> nodes, Map<String, List<Integer>> 
         EMPTIED,
         /** It was restored, and does not know whether the lost cluster ran today. */
         UNBEGUN,
+        /** The same, but the backup shows that the lost cluster ran on the day on which this one was started. */
+        BEGUN_BEFORE,
         /** The controller's folders may be old copies. */
         COPIED,
         /** It is halted, and nothing can save the day. */
         DAY_SPOILED,
+        /** The same, and the settings, tokens and catalogue went back too. */
+        ROLLED_BACK,
         AWAITS_STORE,
         /** Ledger shards have a majority, which waits to hear from silent nodes. */
         AWAITS_SILENT_NODES,

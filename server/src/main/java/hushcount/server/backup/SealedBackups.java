@@ -4,6 +4,7 @@ import hushcount.env.Environment;
 import hushcount.formats.Json;
 import hushcount.formats.Minutes;
 import hushcount.server.admin.DayBackups;
+import hushcount.server.admin.EditionNote;
 import hushcount.server.admin.Refusal;
 import hushcount.server.catalogue.CatalogueStore;
 import hushcount.server.control.link.ControllerLink;
@@ -140,8 +141,17 @@ public final class SealedBackups implements DayBackups {
                         .orElse(null));
     }
 
+    /** For the name of the note beside the cluster's present catalogue. */
+    public EditionNote editionNote(String name) {
+        return catalogues.note(name, await(controller.freshView()));
+    }
+
     @Override
-    public void export(String file, OutputStream out) {
+    public void export(String file, OutputStream out) throws IOException {
+        if (file.endsWith(EditionNote.SUFFIX)) {
+            out.write(Json.write(editionNote(file)));
+            return;
+        }
         try (InputStream plain = file.endsWith(CONTROLLER_SUFFIX)
                 ? readController(file)
                 : file.endsWith(CATALOGUE_SUFFIX)
@@ -154,7 +164,7 @@ public final class SealedBackups implements DayBackups {
     }
 
     @Override
-    public Object restore(Upload upload, InputStream in) throws IOException {
+    public Object restore(Upload upload, InputStream in, Heap heap) throws IOException, InterruptedException {
         String file = upload.file();
         try {
             if (file.endsWith(CONTROLLER_SUFFIX)) {
@@ -170,7 +180,11 @@ public final class SealedBackups implements DayBackups {
                 return answer;
             }
             if (file.endsWith(CATALOGUE_SUFFIX)) {
-                catalogues.restore(upload, out -> cipher.open(file, fileKey(upload), in, out));
+                catalogues.restore(
+                        upload,
+                        () -> await(controller.freshView()),
+                        heap,
+                        out -> cipher.open(file, fileKey(upload), in, out));
                 return Map.of("restored", file);
             }
             Part part = parse(file);

@@ -13,6 +13,9 @@ public interface CatalogueStore extends LocalFiles {
         void writeTo(Path file) throws IOException;
     }
 
+    /** A new name for a file, which the caller deletes. */
+    Path scratch();
+
     /** Throws {@link hushcount.server.admin.Refusal} if a draft that has grown to this size must not go on. */
     void requireRoom(long bytes);
 

@@ -33,6 +33,6 @@ record BackupEndpoints(DayBackups backups) {
                 Boolean.parseBoolean(headers.get(DayBackups.KEEP_TOKEN_HEADER)),
                 Boolean.parseBoolean(headers.get(DayBackups.IN_STORE_HEADER)),
                 Boolean.parseBoolean(headers.get(DayBackups.DAY_NAMED_HEADER)));
-        exchange.reply().json(backups.restore(upload, exchange.body(MOST_MEBIBYTES, 0)));
+        exchange.reply().json(backups.restore(upload, exchange.body(MOST_MEBIBYTES, 0), exchange::reserve));
     }
 }

@@ -16,6 +16,7 @@ import hushcount.server.view.ClusterView;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.security.PublicKey;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
@@ -62,6 +63,7 @@ public final class HttpApi implements AutoCloseable {
             NodeConfig config,
             String host,
             SSLContext tls,
+            PublicKey authority,
             ClusterView views,
             ControllerClient controller,
             CounterReader counters,
@@ -111,7 +113,7 @@ public final class HttpApi implements AutoCloseable {
                 connections,
                 lanes,
                 views,
-                new Tokens(views, releases, controller, health, providers),
+                new Tokens(views, releases, controller, health, providers, authority),
                 new TokenLimits(
                         System::nanoTime,
                         () -> releases.view().topology().roster().nodes().size(),

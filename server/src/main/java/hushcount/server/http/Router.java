@@ -166,7 +166,7 @@ final class Router extends Handler.Abstract {
         }
         Token token = bearer.token();
         if (!aboutThisNode && !FOR_CLAIMING.contains(route.path())) {
-            tokens.requireClaimed();
+            tokens.requireClaimed(bearer);
         }
         nameOtherNodes(request, token, reply);
         ReadLog.noteStart(request, route, bearer.name());

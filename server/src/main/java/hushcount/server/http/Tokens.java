@@ -5,12 +5,15 @@ import hushcount.server.admin.ControllerClient;
 import hushcount.server.admin.Refusal;
 import hushcount.server.admin.TokenExpiry;
 import hushcount.server.http.signon.Providers;
+import hushcount.server.identity.Role;
 import hushcount.server.identity.Token;
 import hushcount.server.read.release.Releases;
 import hushcount.server.read.release.Waiting;
+import hushcount.server.tls.OwnersProof;
 import hushcount.server.view.ClusterView;
 import hushcount.server.view.Progress;
 import hushcount.server.view.View;
+import java.security.PublicKey;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
@@ -24,15 +27,25 @@ final class Tokens {
     private static final Duration FOR_FRESH_VIEW = Duration.ofSeconds(3);
     private static final String UNSURE = "This node cannot check the token just now. Try again, or ask another node.";
 
+    private static final Bearer OWNER = new Bearer(Token.of("ca.key", Role.OPERATOR, Token.newSecret()), null);
+
     private final ClusterView views;
     private final Releases releases;
     private final NodeHealth health;
     private final ControllerClient controller;
     private final Providers providers;
+    private final PublicKey authority;
     // Strangers can tie up no more threads than this.
     private final Semaphore secondLooks = new Semaphore(8);
 
-    Tokens(ClusterView views, Releases releases, ControllerClient controller, NodeHealth health, Providers providers) {
+    Tokens(
+            ClusterView views,
+            Releases releases,
+            ControllerClient controller,
+            NodeHealth health,
+            Providers providers,
+            PublicKey authority) {
+        this.authority = authority;
         this.providers = providers;
         this.views = views;
         this.health = health;
@@ -73,11 +86,17 @@ final class Tokens {
     }
 
     private boolean holdsIn(View view, Bearer bearer) {
-        return bearer.holdsAmong(view.topology().tokens(), this::works);
+        // The restore by which the owner ends the wait must still get its answer.
+        return bearer.equals(OWNER) || bearer.holdsAmong(view.topology().tokens(), this::works);
     }
 
-    /** @param secret a token's own, or an ID token */
+    /** @param secret a token's own, an ID token, or an {@link OwnersProof} */
     private Optional<Bearer> find(View view, String secret) {
+        if (view.progress().holds(Progress.Hold.UNCLAIMED)
+                && secret.startsWith(OwnersProof.AS_TOKEN)
+                && OwnersProof.holds(secret.substring(OwnersProof.AS_TOKEN.length()), authority)) {
+            return Optional.of(OWNER);
+        }
         List<Token> tokens = view.topology().tokens();
         return view.topology()
                 .token(secret)
@@ -92,8 +111,8 @@ final class Tokens {
     }
 
     /** The first tokens of a cluster that may have been created again could be revoked ones. */
-    void requireClaimed() {
-        if (releases.view().progress().holds(Progress.Hold.UNCLAIMED)) {
+    void requireClaimed(Bearer bearer) {
+        if (bearer.equals(OWNER) || releases.view().progress().holds(Progress.Hold.UNCLAIMED)) {
             throw new Refusal(503, Progress.UNCLAIMED_REASON);
         }
     }

@@ -108,6 +108,7 @@ public final class Node implements AutoCloseable {
                 config,
                 host,
                 certificates.httpContext(),
+                TlsFiles.authorityKey(directory.tls()),
                 services.link,
                 services.link,
                 services.counter.reader(),

@@ -11,6 +11,9 @@ import java.util.HexFormat;
 
 /** Shows that an operator has the key of the cluster's authority, where a token may be one that was revoked. */
 public final class OwnersProof {
+    /** Before a proof that is sent in place of a token. */
+    public static final String AS_TOKEN = "owner_";
+
     private static final String ALGORITHM = "SHA256withECDSA";
     private static final byte[] STATEMENT = "hushcount: claim this cluster".getBytes(UTF_8);
 

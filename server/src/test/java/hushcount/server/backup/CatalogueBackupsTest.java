@@ -41,6 +41,11 @@ class CatalogueBackupsTest {
         }
 
         @Override
+        public Path scratch() {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
         public void requireRoom(long bytes) {}
 
         @Override

@@ -32,7 +32,7 @@ final class StagedBackups implements DayBackups {
     }
 
     @Override
-    public Object restore(Upload upload, InputStream in) throws IOException {
+    public Object restore(Upload upload, InputStream in, Heap heap) throws IOException {
         in.transferTo(OutputStream.nullOutputStream());
         return Map.of("restored", upload.file());
     }

@@ -34,6 +34,11 @@ final class StagedCatalogue implements CatalogueStore {
     }
 
     @Override
+    public Path scratch() {
+        return directory.resolve("scratch");
+    }
+
+    @Override
     public void requireRoom(long bytes) {}
 
     @Override

@@ -140,6 +140,7 @@ final class StagedNode implements AutoCloseable {
                 config,
                 address.host(),
                 tls,
+                TlsFiles.authorityKey(directory.resolve("tls")),
                 controller,
                 controller,
                 counters,

@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -339,6 +340,30 @@ class ObjectStoreIT {
         }
     }
 
+    @Test
+    void foldersFromBeforeAMoveFindTheNewStore() throws IOException {
+        try (Drill drill = start(1, "")) {
+            drill.playMinute();
+            awaitBackup(drill);
+            drill.restartAll(drill::saveFolder);
+            drill.awaitSettled();
+            drill.playMinute();
+            awaitBackup(drill);
+            Set<String> beforeTheMove = store.names("2");
+            apply(drill, store.settings().replace("/prod", "/new")).ok();
+            drill.await("the former store's note of it", () -> !store.names("2").equals(beforeTheMove));
+            drill.playMinute();
+            awaitBackup(drill);
+
+            drill.restartAll(drill::putFolderBack);
+            drill.awaitWithheld("are copies");
+            drill.pushClock(drill.now());
+            operator(drill, "recover", "--confirm", "restore,abandon-day,give-up-days")
+                    .ok();
+            drill.assertUnchanged();
+        }
+    }
+
     private Drill start(int nodes, String moreSettings) throws IOException {
         Drill drill = new Drill(work, nodes, Drill.NOISY + store.settings() + moreSettings, START);
         for (LocalNode node : drill.running()) {
@@ -347,7 +372,7 @@ class ObjectStoreIT {
         return drill;
     }
 
-    private static void loseEveryMachine(Drill drill) throws IOException {
+    static void loseEveryMachine(Drill drill) throws IOException {
         drill.restart(drill.cluster.nodes(), node -> {
             TotalLossIT.makeUnused(node);
             TotalLossIT.changeGenesis(

@@ -1,5 +1,6 @@
 package hushcount.cli.e2e.faults;
 
+import static java.time.Duration.ofHours;
 import static java.time.Duration.ofMinutes;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,6 +11,8 @@ import hushcount.cli.local.LocalNode;
 import hushcount.fixtures.Lengthy;
 import hushcount.server.identity.NodeDirectory;
 import hushcount.server.identity.Role;
+import hushcount.server.tls.Certificates;
+import hushcount.server.tls.OwnersProof;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -120,6 +123,104 @@ class RecoverIT {
             drill.publishUntil(drill.now());
             assertThat(drill.tally.post(drill.api(Role.INGEST), counted)).containsOnly("duplicate");
         }
+    }
+
+    @Test
+    void aLateRecoveryThatFailsAtFirstStillBringsTheSettingsBackAndSparesTomorrow() throws IOException {
+        Instant midnight = START.plus(ofMinutes(1));
+        try (Drill drill = new Drill(work, 1, Drill.NOISY, midnight.minus(ofHours(5)))) {
+            drill.playMinute();
+            drill.restartAll(drill::saveFolder);
+            drill.awaitSettled();
+            drill.run("admin", "token", "revoke", "analyst").ok();
+            drill.run("admin", "config", "apply", Files.writeString(work.resolve("less.toml"), "privacy.epsilon = 1"))
+                    .ok();
+            drill.run("admin", "backup", "backups").ok();
+            drill.restartAll(drill::putFolderBack);
+            drill.awaitWithheld("are copies");
+            drill.pushClock(midnight.minus(ofMinutes(5)));
+
+            Files.createDirectory(work.resolve("unmounted"));
+            recoverFrom(drill, "unmounted", "abandon-day").failsWith("holds no backup");
+            drill.awaitWithheld("are copies");
+
+            assertThat(recoverFrom(drill, "backups", "abandon-day").ok())
+                    .containsOnlyOnce("is abandoned")
+                    .contains("Counting resumes at " + midnight);
+            assertThat(drill.api(Role.ANALYST).read("/v1/top").status()).isEqualTo(401);
+        }
+    }
+
+    @Test
+    void aNamedBackupIsRestoredAlsoAfterAnAbandonmentByHand() throws IOException {
+        try (Drill drill = new Drill(work, 1, Drill.NOISY, START.minus(ofHours(5)))) {
+            drill.playMinute();
+            drill.restartAll(drill::saveFolder);
+            drill.awaitSettled();
+            drill.run("admin", "token", "revoke", "analyst").ok();
+            drill.run("admin", "backup", "backups").ok();
+            drill.restartAll(drill::putFolderBack);
+            drill.awaitWithheld("are copies");
+            drill.run("admin", "abandon-day").ok();
+
+            recoverFrom(drill, "backups", "abandon-day").ok();
+            assertThat(drill.api(Role.ANALYST).read("/v1/top").status()).isEqualTo(401);
+        }
+    }
+
+    @Test
+    void aRecoveryAcrossMidnightCanSpareTheNewDay() throws IOException {
+        try (Drill drill = new Drill(work, 1, Drill.EXACT, START.minus(ofMinutes(10)))) {
+            drill.playMinute();
+            drill.run("admin", "backup", "backups").ok();
+            ObjectStoreIT.loseEveryMachine(drill);
+            drill.run("admin", "restore", "backups").ok();
+            drill.pushClock(START.plus(ofMinutes(5)));
+
+            assertThat(recoverFrom(drill, "backups", "abandon-past-day").out())
+                    .contains("Counting resumes at 2026-03-06T00:00");
+            drill.playMinute();
+        }
+    }
+
+    @Test
+    void theAuthoritysKeyStandsInForADiscardedFirstTokenOnlyUntilTheRestore() throws IOException {
+        try (Drill drill = new Drill(work, 1, Drill.EXACT, START.minus(ofHours(5)))) {
+            String successor = drill.run("admin", "token", "create", "second", "--role", "operator")
+                    .ok()
+                    .strip();
+            drill.run("admin", "token", "revoke", "operator").ok();
+            Cli operator = Cli.in(work).with("HUSHCOUNT_TOKEN", successor);
+            Path folder = drill.cluster.directory();
+            operator.run("admin", "backup", "backups", "--dir", folder).ok();
+            ObjectStoreIT.loseEveryMachine(drill);
+            Cli.in(work).run("init", "--dir", "other", "--hosts", "127.0.0.1").ok();
+            assertThat(statusForOwnerOf(work.resolve("other"), drill)).isEqualTo(401);
+
+            operator.run(
+                            "admin",
+                            "recover",
+                            "--backup",
+                            "backups",
+                            "--confirm",
+                            "restore,abandon-day,give-up-days",
+                            "--dir",
+                            folder)
+                    .ok();
+            assertThat(statusForOwnerOf(folder, drill)).isEqualTo(401);
+        }
+    }
+
+    private static int statusForOwnerOf(Path folder, Drill drill) throws IOException {
+        String proof = OwnersProof.make(Certificates.readKey(folder.resolve("admin/ca.key")));
+        return drill.cluster
+                .api(drill.node("n1"), OwnersProof.AS_TOKEN + proof)
+                .read("/v1/backups")
+                .status();
+    }
+
+    private static Cli.Run recoverFrom(Drill drill, String backup, String abandonment) {
+        return drill.run("admin", "recover", "--backup", backup, "--confirm", "restore,give-up-days," + abandonment);
     }
 
     private void assertThatBadCertificatesAreNotTakenForDeaths(Drill drill) throws IOException {

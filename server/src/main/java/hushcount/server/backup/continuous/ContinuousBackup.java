@@ -47,6 +47,7 @@ public final class ContinuousBackup implements StoreNews, AutoCloseable {
     private final DayUpload openDay;
     private final ClosedDays closedDays;
     private final ControllerFiles controllerFiles;
+    private final FormerStores formerStores;
     private volatile List<Chore> chores = List.of();
     private volatile @Nullable Reached reached;
     private volatile @Nullable Rival rival;
@@ -82,6 +83,7 @@ public final class ContinuousBackup implements StoreNews, AutoCloseable {
                 new DayUpload(new ShardHolders(env, peers), backups::sealedPlanOf),
                 (store, day, offloaded) -> offloads.set(store, day, offloaded).join());
         controllerFiles = new ControllerFiles(backups, controller, scratch, StoreWriter.draw(env.secureRandom()));
+        formerStores = new FormerStores(env, this::leaveSettingsIn);
         counter.remoteDays().takeFrom(new StoredDays(buckets, offloads));
         GaugeWithCallback.builder()
                 .name("hushcount_store_behind_seconds")
@@ -156,6 +158,7 @@ public final class ContinuousBackup implements StoreNews, AutoCloseable {
     public synchronized void close() {
         closed = true;
         chores.forEach(Chore::close);
+        formerStores.close();
         uploader.close();
     }
 
@@ -168,7 +171,22 @@ public final class ContinuousBackup implements StoreNews, AutoCloseable {
                     new Chore(env, "open_day", this::nextRound, round -> storeOpenDay(checked(round))),
                     new Chore(env, "closed_days", this::nextRound, round -> storeClosedDays(checked(round))));
         }
+        if (!closed && view != null) {
+            formerStores.follow(view.schedule().store());
+        }
         chores.forEach(Chore::wake);
+    }
+
+    private boolean leaveSettingsIn(StoreAddress former) throws IOException {
+        View view = controller.current();
+        if (view == null || ledState.get().isEmpty()) {
+            return false;
+        }
+        Bucket bucket = buckets.open(former);
+        if (claim.isHeldBy(view, bucket)) {
+            controllerFiles.leaveIn(bucket, view);
+        }
+        return true;
     }
 
     private Optional<Round> nextRound() {

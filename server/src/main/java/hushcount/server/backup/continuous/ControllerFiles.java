@@ -1,6 +1,8 @@
 package hushcount.server.backup.continuous;
 
+import hushcount.server.admin.CatalogueShelf;
 import hushcount.server.admin.DayBackups;
+import hushcount.server.admin.EditionNote;
 import hushcount.server.backup.SealedBackups;
 import hushcount.server.bucket.Bucket;
 import hushcount.server.control.link.ControllerLink;
@@ -15,7 +17,9 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
+import java.util.HashSet;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -28,6 +32,9 @@ final class ControllerFiles {
     private final StoreWriter thisProcess;
     private @Nullable Written written;
     private volatile @Nullable StoreAddress hasHadAll;
+    private @Nullable Shelved shelved;
+
+    private record Shelved(StoreAddress store, String file, EditionNote note) {}
 
     private record Written(StoreAddress store, ControllerFile file, JsonNode content) {}
 
@@ -47,16 +54,55 @@ final class ControllerFiles {
         }
         storeController(round, file);
         String catalogue = contents.catalogue();
-        if (catalogue != null && !round.bucket().has(catalogue)) {
-            copy(catalogue, round.bucket());
-            for (String older :
-                    DayBackups.namesIn(round.bucket()).headMap(catalogue).keySet()) {
-                if (older.endsWith(DayBackups.CATALOGUE_SUFFIX)) {
-                    round.bucket().delete(older);
-                }
-            }
+        if (catalogue != null) {
+            storeCatalogue(round, catalogue);
         }
         hasHadAll = round.settings().address();
+    }
+
+    private void storeCatalogue(Round round, String file) throws IOException {
+        Bucket bucket = round.bucket();
+        Shelved now = new Shelved(round.settings().address(), file, backups.editionNote(EditionNote.nameBeside(file)));
+        if (!bucket.has(file)) {
+            copy(file, bucket);
+            shelved = null;
+        }
+        if (!now.equals(shelved)) {
+            CatalogueShelf shelf = CatalogueShelf.in(bucket);
+            shelf.note(file, now.note());
+            shelf.tidyUp(file, daysIn(round));
+            shelved = now;
+        }
+    }
+
+    /** With those that are yet to come, and those of any backup by hand into the same folder. */
+    private static Set<LocalDate> daysIn(Round round) throws IOException {
+        Set<LocalDate> days = new HashSet<>(
+                DayBackups.daysAmong(DayBackups.namesIn(round.bucket()).keySet()));
+        Checkpoint.listIn(round.bucket()).forEach(stored -> days.add(LocalDate.ofEpochDay(stored.day())));
+        round.view().schedule().days().forEach(day -> days.add(LocalDate.ofEpochDay(day.number())));
+        return days;
+    }
+
+    /** For a store that the settings no longer name, and for any thread. */
+    void leaveIn(Bucket former, View view) throws IOException {
+        String usualName = backups.contents().controller();
+        if (usualName == null) {
+            throw new IOException("the cluster is halted");
+        }
+        ControllerFile file = fileFor(usualName, view);
+        file.putInto(
+                former,
+                backups.seal(
+                        file.name(), backups.withBookmarks(controller.backUp().join())));
+    }
+
+    private ControllerFile fileFor(String usualName, View view) {
+        return new ControllerFile(
+                usualName,
+                view.version(),
+                Objects.requireNonNullElse(view.schedule().writer(), thisProcess)
+                        .id());
     }
 
     /** For any thread. */
@@ -71,11 +117,8 @@ final class ControllerFiles {
         }
         ControllerBackup backup = controller.backUp().join();
         ObjectNode content = backups.withBookmarks(backup);
-        StoreWriter writer = Objects.requireNonNullElse(view.schedule().writer(), thisProcess);
-        Written now = new Written(
-                round.settings().address(),
-                new ControllerFile(usualName, view.version(), writer.id()),
-                withoutTime(content, backup.taken()));
+        Written now =
+                new Written(round.settings().address(), fileFor(usualName, view), withoutTime(content, backup.taken()));
         Written last = written;
         if (last == null
                 || !last.store().equals(now.store())

@@ -53,6 +53,11 @@ final class FolderClaim {
         }
     }
 
+    /** Claims nothing. */
+    boolean isHeldBy(View view, Bucket bucket) throws IOException {
+        return isOwn(newestClaim(bucket), view);
+    }
+
     /** One chore at a time, so that none takes another's first objects for a stranger's. */
     private synchronized void claim(Bucket bucket, View view) throws IOException {
         Optional<StoreWriter> holder = newestClaim(bucket);

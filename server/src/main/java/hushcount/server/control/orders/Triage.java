@@ -23,7 +23,7 @@ import java.util.stream.Stream;
 record Triage(ControllerState state, NodeReports nodeReports, boolean overdue) {
     Trouble examine() {
         if (state.progress().halted()) {
-            return Trouble.of(kindOfHalt(state.progress()));
+            return Trouble.of(kindOfHalt());
         }
         return lostShards()
                 .or(this::stuckLedgers)
@@ -31,14 +31,26 @@ record Triage(ControllerState state, NodeReports nodeReports, boolean overdue) {
                 .orElseGet(this::lostDays);
     }
 
-    private static Kind kindOfHalt(Progress progress) {
+    private Kind kindOfHalt() {
+        Progress progress = state.progress();
         if (progress.holds(Hold.UNCLAIMED)) {
             return progress.rolledBack() ? Kind.EMPTIED : Kind.UNCLAIMED;
         }
         if (progress.rolledBack() || progress.holds(Hold.FAILED_AUDIT) || progress.holds(Hold.RESTORED)) {
-            return Kind.DAY_SPOILED;
+            return kindOfSpoiledDay(progress);
         }
         return progress.copied() ? Kind.COPIED : Kind.UNBEGUN;
+    }
+
+    private Kind kindOfSpoiledDay(Progress progress) {
+        // The command of 4.0.0 knows no other.
+        if (state.topology().roster().level().admitsRelease4()) {
+            return Kind.DAY_SPOILED;
+        }
+        if (progress.rolledBack() || progress.copied()) {
+            return Kind.ROLLED_BACK;
+        }
+        return progress.holds(Hold.UNBEGUN) ? Kind.BEGUN_BEFORE : Kind.DAY_SPOILED;
     }
 
     private Optional<Trouble> lostShards() {

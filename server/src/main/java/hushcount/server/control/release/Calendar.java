@@ -83,8 +83,8 @@ public final class Calendar {
             return Optional.empty();
         }
         int number = firstUnfrozenDay(state);
-        // A hold may end every day that has a plan, and tomorrow can still be spared.
-        long ahead = state.progress().holds().isEmpty() ? FREEZE_AHEAD_MILLIS : 0;
+        // A halt may end every day that has a plan, and tomorrow can still be spared.
+        long ahead = state.progress().halted() ? 0 : FREEZE_AHEAD_MILLIS;
         if (nowMillis < Minutes.startMillis(Minutes.firstOf(number)) - ahead && !lacksRestoredFields(state)) {
             return Optional.empty();
         }

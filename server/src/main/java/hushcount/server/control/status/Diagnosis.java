@@ -44,8 +44,12 @@ public record Diagnosis(ControllerState state, NodeReports nodeReports) {
     private static final String ABANDON_LOST =
             "`hushcount admin abandon-day DAY`, with the last UTC day on which the lost cluster ran. Counting resumes at the midnight that ends it.";
     private static final String RESTORE_FIRST =
-            "The tokens and settings are the first ones again, so run `hushcount admin restore`. Then run " + ABANDON
+            "The tokens and settings are the first ones again, so run `hushcount admin restore --settings-only`. Then run "
+                    + ABANDON
                     + ", and restore again for the closed days. If no backup has the tokens, abandon the day with `--no-backup`. ";
+
+    private static final String SETTINGS_FIRST =
+            " Before that, bring the settings and tokens back with `hushcount admin restore --settings-only`. ";
 
     /** Why the next minute, which is overdue, is not published. */
     public Withheld withheld() {
@@ -78,7 +82,7 @@ public record Diagnosis(ControllerState state, NodeReports nodeReports) {
                     "Too many of the controller's folders are copies, new or silent to show that it was not rolled back. If the originals ran on, going on would reuse their noise on other counts.",
                     List.of(),
                     "Bring back any silent node of the controller whose folder is the original. Failing that, run "
-                            + ABANDON + ". " + resumption()
+                            + ABANDON + "." + SETTINGS_FIRST + resumption()
                             + " Only if you moved the folders of stopped nodes, and the originals have not run since and never will, run `hushcount admin declare-moved` instead.");
         }
         if (progress.holds(Progress.Hold.UNBEGUN) && !progress.holds(Progress.Hold.RESTORED)) {
@@ -100,7 +104,7 @@ public record Diagnosis(ControllerState state, NodeReports nodeReports) {
                             + Minutes.format(progress.lostThroughMinute())
                             + " may have been published and are no longer on record. Going on would reuse their noise on other counts.",
                     List.of(),
-                    (unclaimed ? RESTORE_FIRST : "Run " + ABANDON + ". ") + resumption());
+                    (unclaimed ? RESTORE_FIRST : "Run " + ABANDON + "." + SETTINGS_FIRST) + resumption());
         }
         if (state.schedule().day(Minutes.day(minute)).isEmpty()) {
             return withheld(

@@ -129,7 +129,9 @@ public final class KeyCompletion {
                 .flatMap(day -> onlyOne(editions.keysFor(key, rollup, day), key, rollup).stream())
                 .findFirst();
         Optional<Release> missed = whole.isEmpty() ? Optional.of(last) : dayThatMisses(whole.get(), rollup);
-        if (missed.isEmpty()) {
+        // Without a day's edition, nothing tells a key that it lacked from one that nobody played.
+        boolean isInDoubt = everyDay.stream().anyMatch(day -> editions.isGone(rollup, day));
+        if (missed.isEmpty() && !(isInDoubt && hasItems(key))) {
             return new Completed(whole.orElseThrow(), false);
         }
         if (hasItems(key)) {

@@ -203,6 +203,15 @@ class CalendarTest {
     }
 
     @Test
+    void aRolledBackClusterDoesNotPlanTomorrow() {
+        int unplanned = Calendar.firstUnfrozenDay(cluster.state);
+        cluster.commit(
+                Calendar.noticeRollback(cluster.state, FIRST_MINUTE + 10, 0).orElseThrow());
+        cluster.freeze(Minutes.startMillis(Minutes.firstOf(unplanned) - 5));
+        assertThat(cluster.state.schedule().day(unplanned)).isEmpty();
+    }
+
+    @Test
     void emptiedDisksDoNotSpendTheDaysBudgetAgain() {
         cluster.commit(
                 Calendar.noticeRollback(cluster.state, FIRST_MINUTE - 30, 0).orElseThrow());

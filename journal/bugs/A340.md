@@ -1,0 +1,16 @@
+# A340: a restored day lacked its edition of the catalogue
+
+**Found by** a model that tested backups and recovery, and had not written them.
+
+**How it showed.** An expired day was restored under a longer retention. An album that had read 700 read 0, and a label got 404 for its own album.
+
+**Cause.** The catalogue's file keeps only the editions of retained days, and a backup kept only the newest file.
+
+**Fix.** A backup keeps an older file while it is the last to serve one of its days (`CatalogueShelf`). A restore merges the editions that the restored days need into the cluster's catalogue (`CatalogueBackups`).
+Where an edition is gone, a look-up goes by the present catalogue's tracks if it has any; it used to assume that the day had counted the key.
+[The options](../catalogue-history.md#editions-in-backups) are weighed beside the format.
+
+**Cost.** With a daily catalogue, a folder of backups keeps one more file for each retention period that it reaches back. A merge writes and copies the catalogue once.
+Between a day's restore and the end of the command, the day lacks its edition. Editions that 4.0.0 has deleted are gone, and the restore names their days.
+
+**Tests.** `RestoredEditionsIT`, `CatalogueShelfTest`, and `HistoryTest.aMergedFileReadsAsItsBaseAndHasTheEditionsOfBoth`.
