@@ -4,9 +4,11 @@ import static hushcount.server.ledger.BareLedgers.until;
 import static hushcount.server.ledger.Fixtures.DAY;
 import static hushcount.server.ledger.Fixtures.NOON;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hushcount.fixtures.Eventually;
+import hushcount.fixtures.KnownBug;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Caps;
 import hushcount.server.admin.LedgerTrouble;
@@ -108,6 +110,17 @@ class LedgerServiceTest {
 
             ledgers.setAge(Duration.ZERO);
             assertThat(ledgers.send(1, later).verdict(0)).isEqualTo(Verdict.COUNTED);
+        }
+    }
+
+    @Test
+    @KnownBug(ids = "H304", shownBy = "keys fill the memory")
+    void keysThatWereAcknowledgedWhileNothingWasCountedStillFindRoom() throws IOException {
+        int memoryBytes = 24 << 20;
+        Pages pages = new Pages(root.resolve("pages"), memoryBytes);
+        try (Pages.Lease day = pages.lease()) {
+            assertThatCode(() -> IntStream.range(0, memoryBytes / Pages.BYTES).forEach(_ -> day.resident()))
+                    .doesNotThrowAnyException();
         }
     }
 
