@@ -19,6 +19,7 @@ Only the last was built. The others were rejected by calculation.
 - One position covers a slow link, disk and processor: the lesser of what the follower has logged, and of what it has applied plus 16 MiB. Followers put off up to 8 MiB on purpose.
 - The applied index travels in a field of Ratis's reply that no leader read. A follower of 4.0.0 has its commit index there, so only its log is measured.
 - Speed is measured only while the follower is behind. Otherwise the pace would measure itself, and fall without end. A follower that finishes all it was given has its speed doubled.
+- The first version charged a batch its own bytes, which rollups defeated ([H360](bugs/H360.md)). One batch may still overdraw the credit, so a very large one can put a follower further behind for a while.
 - Batches of entries shrink on a slow link. At 1 MiB each, progress would show only every few seconds, and a batch could outlast its time-out.
 - Nothing moves if both followers are behind, and no copy moves to a node that has itself lagged. Under general overload, moves would only add load.
 

@@ -33,10 +33,18 @@ final class FollowerPace {
     /** The part of its speed that is admitted however far it is behind. */
     private static final double TRICKLE = 0.25;
 
+    private static final double FADING = 0.8;
+
     private record Sample(double seconds, FollowerLag lag) {}
 
     /** Taken when it had made progress and was still behind. At other times its progress shows the load, and not its speed. */
     private final Deque<Sample> atWork = new ArrayDeque<>();
+
+    /** Fading sums of the admitted batches, and of what they added to the log. With rollups that is many times as much. */
+    private double recentBatchBytes = 1;
+
+    private double recentLogBytes = 1;
+    private boolean hasAdmittedSinceLast;
 
     private Sample last;
     private double progressedAt;
@@ -62,6 +70,7 @@ final class FollowerPace {
     void observe(double seconds, FollowerLag lag) {
         Sample before = last;
         last = new Sample(seconds, lag);
+        measureGrowth(before.lag(), lag);
         if (lag.behindBytes() <= CAUGHT_UP_BYTES) {
             noteCaughtUp();
         } else {
@@ -75,12 +84,15 @@ final class FollowerPace {
     }
 
     boolean admits(int batchBytes) {
-        return !setsPace || creditBytes > 0 || batchBytes <= smallChangeBytes;
+        return !setsPace || creditBytes > 0 || logBytesOf(batchBytes) <= smallChangeBytes;
     }
 
     void charge(int batchBytes) {
-        creditBytes -= batchBytes;
-        smallChangeBytes -= batchBytes <= smallChangeBytes ? batchBytes : 0;
+        double logBytes = logBytesOf(batchBytes);
+        creditBytes -= logBytes;
+        smallChangeBytes -= logBytes <= smallChangeBytes ? logBytes : 0;
+        recentBatchBytes += batchBytes;
+        hasAdmittedSinceLast = true;
     }
 
     /** Whether it slows the shard, or would make a failover wait. */
@@ -90,6 +102,21 @@ final class FollowerPace {
 
     long behindBytes() {
         return last.lag().behindBytes();
+    }
+
+    private double logBytesOf(int batchBytes) {
+        return batchBytes * Math.max(1, recentLogBytes / recentBatchBytes);
+    }
+
+    private void measureGrowth(FollowerLag before, FollowerLag now) {
+        if (before.doneBytes() > 0 && now.doneBytes() > 0) {
+            recentLogBytes += Math.max(0, now.doneBytes() + now.behindBytes() - before.doneBytes() - before.behindBytes());
+        }
+        if (hasAdmittedSinceLast) {
+            recentLogBytes *= FADING;
+            recentBatchBytes *= FADING;
+            hasAdmittedSinceLast = false;
+        }
     }
 
     private boolean needsOver(double seconds) {
@@ -135,7 +162,7 @@ final class FollowerPace {
         }
     }
 
-    /** Only half of the room is given out, since a batch can take more bytes in the log than it has itself. */
+    /** Only half of the room is given out, since what a batch adds to the log is an estimate. */
     private void renewCredit(double seconds) {
         double roomBytes = CATCH_UP_SECONDS * bytesPerSecond - behindBytes();
         double trickleBytes = TRICKLE * bytesPerSecond * seconds;

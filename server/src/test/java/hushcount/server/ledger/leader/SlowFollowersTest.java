@@ -22,7 +22,7 @@ class SlowFollowersTest {
     private long doneBytes;
 
     @ParameterizedTest
-    @CsvSource({"0.05, 1", "0.05, 2", "0.1, 0.3", "0.5, 1", "0.9, 1", "1, 2"})
+    @CsvSource({"0.05, 1", "0.05, 2", "0.1, 0.3", "0.5, 1", "0.9, 1", "1, 2", "1, 8", "5, 100"})
     void aSlowFollowerIsKeptBusyAndAFewSecondsBehind(double speed, double expansion) {
         logBytesPerBatchByte = expansion;
         run(240, speed);
