@@ -80,7 +80,7 @@ public interface Replica {
     /** About how much a follower has taken from leaders and not yet applied. */
     long unappliedBytes();
 
-    /** On the leader, how far each other voter is behind. Elsewhere it is empty. */
+    /** On the leader, how far each other voter that answers is behind. Elsewhere it is empty. */
     default Map<String, FollowerLag> followerLags() {
         return Map.of();
     }

@@ -56,9 +56,9 @@ class DataFolderTest {
 
     @Test
     void aNewerFolderIsRefusedBeforeAnythingElseIsRead() throws IOException {
-        AtomicFile.write(mark(), new FileFormat("HCOW", 5), new byte[] {1});
+        AtomicFile.write(mark(), new FileFormat("HCOW", DataFolder.FORMAT.version() + 1), new byte[] {1});
 
-        assertStartIsRefused(mark(), "has stored format 5");
+        assertStartIsRefused(mark(), "has stored format " + (DataFolder.FORMAT.version() + 1));
     }
 
     @Test

@@ -20,13 +20,13 @@ final class FollowerPace {
     private static final double MEASURING_SECONDS = 2;
     private static final double RELEASE_SECONDS = 10;
 
-    /** After a longer gap in its progress, a follower's speed is measured anew. */
+    /** One longer gap in its progress is taken for a pause, after which its speed is measured anew. Further ones are its way of working. */
     private static final double GAP_SECONDS = 2.5;
 
-    private static final double STALL_SECONDS = 6;
+    private static final double STALL_SECONDS = 20;
 
     /** A slower follower counts as stalled, since its pace would all but stop the shard. */
-    private static final double LEAST_BYTES_PER_SECOND = 16 << 10;
+    private static final double LEAST_BYTES_PER_SECOND = 4 << 10;
 
     private static final long CAUGHT_UP_BYTES = 64 << 10;
 
@@ -54,6 +54,7 @@ final class FollowerPace {
     private double bytesPerSecond;
 
     private boolean setsPace;
+    private boolean hasPaused;
 
     /** One batch may overdraw it, since a batch can be larger than all that is admitted in a second. */
     private double creditBytes;
@@ -78,6 +79,8 @@ final class FollowerPace {
         }
         if (needsOver(CATCH_UP_SECONDS / 6)) {
             struggledAt = seconds;
+        } else {
+            hasPaused = false;
         }
         setsPace &= seconds - struggledAt < RELEASE_SECONDS;
         renewCredit(seconds - before.seconds());
@@ -110,7 +113,8 @@ final class FollowerPace {
 
     private void measureGrowth(FollowerLag before, FollowerLag now) {
         if (before.doneBytes() > 0 && now.doneBytes() > 0) {
-            recentLogBytes += Math.max(0, now.doneBytes() + now.behindBytes() - before.doneBytes() - before.behindBytes());
+            recentLogBytes +=
+                    Math.max(0, now.doneBytes() + now.behindBytes() - before.doneBytes() - before.behindBytes());
         }
         if (hasAdmittedSinceLast) {
             recentLogBytes *= FADING;
@@ -136,7 +140,8 @@ final class FollowerPace {
 
     private void noteProgress(long bytes) {
         double idleSeconds = last.seconds() - progressedAt;
-        if (bytes < 0 || idleSeconds > (setsPace ? STALL_SECONDS : GAP_SECONDS)) {
+        if (bytes < 0 || idleSeconds > (setsPace || hasPaused ? STALL_SECONDS : GAP_SECONDS)) {
+            hasPaused = true;
             atWork.clear();
             bytesPerSecond = 0;
             setsPace = false;
@@ -149,8 +154,10 @@ final class FollowerPace {
     }
 
     private void measureSpeed() {
+        // A slow disk works in fits, between which it syncs other files.
+        double windowSeconds = setsPace ? STALL_SECONDS : MEASURING_SECONDS;
         Sample first = atWork.removeFirst();
-        while (!atWork.isEmpty() && last.seconds() - atWork.getFirst().seconds() >= MEASURING_SECONDS) {
+        while (!atWork.isEmpty() && last.seconds() - atWork.getFirst().seconds() >= windowSeconds) {
             first = atWork.removeFirst();
         }
         atWork.addFirst(first);

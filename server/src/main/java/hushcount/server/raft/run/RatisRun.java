@@ -181,7 +181,7 @@ public final class RatisRun implements MachineDriver.Run {
     }
 
     public Map<String, FollowerLag> followerLags() {
-        return followers.lags(members().all(), term(), log);
+        return followers.lags(members().all(), term(), link.tuning().longestAllowance(), log);
     }
 
     private boolean isElected() {

@@ -50,9 +50,18 @@ class SlowFollowersTest {
     @ValueSource(doubles = {0, 0.001})
     void oneThatStallsNoLongerSetsThePaceButIsStillNamed(double speed) {
         assertThat(run(60, 0.1)).isLessThan(0.2);
-        run(8, speed);
+        run(22, speed);
         assertThat(run(60, speed)).isOne();
         assertThat(followers.laggards()).containsExactly("slow");
+    }
+
+    @Test
+    void oneThatWorksInFitsSetsThePaceToo() {
+        for (int fit = 0; fit < 60; fit++) {
+            run(8, 0);
+            run(2, 0.5);
+        }
+        assertThat((loggedBytes - doneBytes) / (0.1 * OFFERED_A_SECOND)).isLessThan(5);
     }
 
     @Test
