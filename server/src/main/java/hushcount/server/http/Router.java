@@ -59,6 +59,7 @@ final class Router extends Handler.Abstract {
     private final Lanes lanes;
     private final Turns bulkTurns = newTurns();
     private final Turns shortTurns = newTurns();
+    private final ReadLog readLog = new ReadLog();
     private final ReadPace readPace = new ReadPace(Runtime.getRuntime().availableProcessors(), System.nanoTime());
     private final Histogram seconds;
 
@@ -130,7 +131,7 @@ final class Router extends Handler.Abstract {
         }
         seconds.labelValues(name, Integer.toString(response.getStatus()))
                 .observe((System.nanoTime() - startNanos) / 1e9);
-        ReadLog.write(request, response.getStatus());
+        readLog.write(request, response.getStatus());
         reply.finish(callback);
         return true;
     }
@@ -169,7 +170,7 @@ final class Router extends Handler.Abstract {
             tokens.requireClaimed(bearer);
         }
         nameOtherNodes(request, token, reply);
-        ReadLog.noteStart(request, route, bearer.name());
+        readLog.noteStart(request, route, bearer.name());
         limits.admitRead(token);
         Connection connection = request.getConnectionMetaData().getConnection();
         boolean isPaced = false;

@@ -1,0 +1,13 @@
+# H362: a slow disk escaped the follower's pace
+
+**Found by** a model that tested the fix of [H140](H140.md), and had not written it.
+
+**How it showed.** A follower's disk took 400 KB a second. Its pace held for 40 s and then ended. After a kill, events waited 145 s.
+
+**Cause, by reading.** Such a disk works in fits, since it also syncs other files. A gap of 6 s passed for a stall, and with gaps of 2.5 s its speed was never measured again.
+
+**Fix.** Only the first gap is taken for a pause. A follower that sets the pace is measured over 20 s, and has stalled only after as long, or below 4 KiB a second. One that stops answering is let go after 4 s, so a dead one slows nobody for longer.
+
+**Cost.** A slow disk that then hangs slows its shards for up to 20 s more.
+
+**Test.** `SlowFollowersTest.oneThatWorksInFitsSetsThePaceToo`.
