@@ -33,4 +33,4 @@ One run each, on one busy machine. The node was slow for 110 s, and then another
 | 3 | 4 Mbit/s | 15,000 | 0.2 to 0.7 MiB | 0.8; 2.0 s |
 | 3 | A fifth of a core | 60,000 | Mostly under 1 MiB | 0.2; 4.9 s |
 
-A slow disk was not among these runs.
+These runs were of the first version. A slow disk escaped it ([H362](bugs/H362.md)).

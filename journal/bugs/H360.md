@@ -8,6 +8,8 @@
 
 **Fix.** A batch is charged what recent batches of its size added to the log.
 
+**Seen,** in one run. The lag stayed at 0.5 MiB or less, and the kill cost 3 s.
+
 **Cost.** None beyond H140's.
 
 **Test.** `SlowFollowersTest`, with 8 and 100 bytes of log for each of a batch.
