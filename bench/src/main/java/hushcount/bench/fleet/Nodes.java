@@ -40,7 +40,7 @@ public final class Nodes {
         HttpClient http = Api.httpClient(connection.ca());
         String token = connection.token(role);
         List<URI> urls = connection.urls();
-        apis = urls.stream().map(url -> new Api(http, List.of(url), token)).toList();
+        apis = urls.stream().map(url -> Api.ofNode(http, url, token)).toList();
         current = Math.floorMod(preferred, apis.size());
     }
 

@@ -113,6 +113,11 @@ public final class Api {
         this.token = token;
     }
 
+    /** For questions to one node, which no other may answer in its place. */
+    public static Api ofNode(HttpClient http, URI node, String token) {
+        return new Api(http, KnownNodes.only(node), token);
+    }
+
     public static HttpClient httpClient(@Nullable Path authority) throws IOException {
         return (authority == null ? builder() : builder().sslContext(TrustedCertificates.context(authority))).build();
     }

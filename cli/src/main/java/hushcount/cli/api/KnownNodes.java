@@ -14,8 +14,18 @@ import java.util.stream.Stream;
 final class KnownNodes {
     private final List<URI> given;
     private final SequencedSet<URI> inTurn;
+    private final boolean learns;
 
     KnownNodes(List<URI> given) {
+        this(given, true);
+    }
+
+    static KnownNodes only(URI node) {
+        return new KnownNodes(List.of(node), false);
+    }
+
+    private KnownNodes(List<URI> given, boolean learns) {
+        this.learns = learns;
         this.given = List.copyOf(given);
         inTurn = new LinkedHashSet<>(given);
     }
@@ -34,7 +44,7 @@ final class KnownNodes {
     /** Only from a success: a node that refuses may be cut off, and know only of nodes that are long gone. */
     synchronized void learnFrom(URI asked, HttpResponse<?> answer) {
         Optional<String> addresses = answer.headers().firstValue(OtherNodes.NODES);
-        if (answer.statusCode() / 100 == 2 && addresses.isPresent()) {
+        if (learns && answer.statusCode() / 100 == 2 && addresses.isPresent()) {
             List<URI> named = Stream.of(addresses.get().split(","))
                     .map(address -> URI.create(asked.getScheme() + "://" + address))
                     .filter(KnownNodes::keepsTokenSecret)

@@ -303,7 +303,7 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     public Api api(LocalNode node, String token) {
-        return new Api(http, List.of(node.url()), token);
+        return Api.ofNode(http, node.url(), token);
     }
 
     public HushcountClient.Builder client() {

@@ -65,6 +65,18 @@ class KnownNodesTest {
         }
     }
 
+    @Test
+    void noOtherNodeAnswersAQuestionToOne() throws IOException {
+        HttpsServer asked = start(OWN_HOST, addressOf(start(OWN_HOST, "")));
+        Api api = Api.ofNode(
+                Api.httpClient(dir.resolve(TlsFiles.AUTHORITY)), URI.create("https://" + addressOf(asked)), "token");
+        assertThat(api.get("/v1/top").status()).isEqualTo(200);
+
+        asked.stop(0);
+
+        assertThatExceptionOfType(Failure.class).isThrownBy(() -> api.get("/metrics"));
+    }
+
     private HttpsServer start(String certifiedHost, String named) throws IOException {
         Path files = Files.createTempDirectory(dir, "node");
         authority.issue(files, "n" + nodes.size(), List.of(certifiedHost));
