@@ -81,7 +81,7 @@ final class ControllerLeader {
 
     private final Environment env;
     private final Office office;
-    private final NodeReports nodeReports = new NodeReports();
+    private final NodeReports nodeReports;
     private final ReportAges reportAges = new ReportAges();
     private final ClockWatch clockWatch;
     private final ExpiryGuard expiry;
@@ -98,10 +98,11 @@ final class ControllerLeader {
     private int handOvers;
     private boolean owesPlan;
 
-    ControllerLeader(Environment env, Office office, Roster roster)
+    ControllerLeader(Environment env, Office office, Roster roster, NodeReports nodeReports)
             throws ExecutionException, InterruptedException, TimeoutException {
         this.env = env;
         this.office = office;
+        this.nodeReports = nodeReports;
         handOverAtMillis = steadyMillis();
         clockWatch = new ClockWatch(office.clock());
         expiry = new ExpiryGuard(office.clock(), steadyMillis());

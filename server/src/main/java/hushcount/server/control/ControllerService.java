@@ -19,6 +19,7 @@ import hushcount.server.control.orders.SurvivorCheck;
 import hushcount.server.control.plan.KnownKeysDrafter;
 import hushcount.server.control.reports.Heartbeat;
 import hushcount.server.control.reports.HeartbeatInbox;
+import hushcount.server.control.reports.NodeReports;
 import hushcount.server.control.salt.SaltKeeper;
 import hushcount.server.control.state.ControllerCopies;
 import hushcount.server.control.state.ControllerMachine;
@@ -98,6 +99,7 @@ public final class ControllerService implements AutoCloseable {
     private final Worker worker;
     private volatile @Nullable Replica replica;
     private @Nullable ControllerLeader leadership;
+    private NodeReports nodeReports = new NodeReports();
     /** The last term in which this node led, and had asked the witnesses. */
     private volatile long tenureTerm;
 
@@ -447,6 +449,7 @@ public final class ControllerService implements AutoCloseable {
         ControllerLeader current = leadership;
         leadership = null;
         if (current == null || term != tenureTerm) {
+            NodeReports reports = term <= tenureTerm + 1 ? nodeReports.forNextTerm() : new NodeReports();
             current = new ControllerLeader(
                     env,
                     new ControllerLeader.Office(
@@ -461,7 +464,9 @@ public final class ControllerService implements AutoCloseable {
                             drafter,
                             files,
                             store),
-                    rosters.current());
+                    rosters.current(),
+                    reports);
+            nodeReports = reports;
             tenureTerm = term;
             LOG.info("Leading the controller in term {}", term);
         }

@@ -14,6 +14,7 @@ import hushcount.server.admin.AdminRequest;
 import hushcount.server.control.link.WitnessQuorum;
 import hushcount.server.control.release.Agreement;
 import hushcount.server.control.reports.Heartbeat;
+import hushcount.server.control.reports.NodeReports;
 import hushcount.server.control.salt.SaltKeeper;
 import hushcount.server.control.state.Change;
 import hushcount.server.control.state.ControllerMachine;
@@ -384,7 +385,8 @@ class ControllerLeaderTest implements Peers {
                         null,
                         _ -> Optional.empty(),
                         _ -> storesMark),
-                roster);
+                roster,
+                new NodeReports());
     }
 
     /** Every counter reports that it has closed the next minute, and then that it has saved what was agreed. */

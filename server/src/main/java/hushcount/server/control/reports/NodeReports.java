@@ -39,6 +39,13 @@ public final class NodeReports {
     private Set<String> underMaintenance = Set.of();
     private long nowMillis;
 
+    /** For a node that leads again, with no other leader in between: no report counts any more, but the nodes' silence does. */
+    public NodeReports forNextTerm() {
+        NodeReports next = new NodeReports();
+        next.silence.goOnFrom(silence);
+        return next;
+    }
+
     public void advance(long millis, Roster roster) {
         nowMillis = millis;
         underMaintenance = roster.maintenance().keySet();

@@ -11,7 +11,7 @@ import java.util.stream.Collectors;
 
 /**
  * The controller's one judge of what a node's silence means. It counts from the node's last report, or from when this leader
- * began to wait for one. Times are milliseconds on any steady clock.
+ * began to wait for one. Only the minute until a node is gone can span terms. Times are milliseconds on any steady clock.
  *
  * <pre>
  * silent for            the node                 so that
@@ -49,6 +49,7 @@ public final class Silence {
     private final Map<String, Long> awaitedSinceMillis = new HashMap<>();
     private final Map<String, Long> heardAtMillis = new HashMap<>();
     private final Map<String, Long> lastInOutageMillis = new HashMap<>();
+    private final Map<String, Long> silentInEarlierTermsMillis = new HashMap<>();
     private long nowMillis;
     private long silentAfterMillis;
 
@@ -57,10 +58,18 @@ public final class Silence {
         return Duration.ofMillis(Math.clamp(20L * nodes, 1000, 4000));
     }
 
+    /** See {@link NodeReports#forNextTerm}. The time between the terms does not count, since no node could report in it. */
+    void goOnFrom(Silence earlier) {
+        earlier.awaitedSinceMillis
+                .keySet()
+                .forEach(node -> silentInEarlierTermsMillis.put(node, earlier.silentInAllTermsMillis(node)));
+    }
+
     void advance(long millis, Roster roster) {
         nowMillis = millis;
         silentAfterMillis = MISSED_HEARTBEATS * heartbeat(roster.nodes().size()).toMillis();
         roster.nodes().forEach(node -> awaitedSinceMillis.putIfAbsent(node.id(), millis));
+        silentInEarlierTermsMillis.keySet().retainAll(awaitedSinceMillis.keySet());
         if (awaitedSinceMillis.size() > roster.nodes().size()) {
             awaitedSinceMillis.keySet().removeIf(id -> roster.node(id).isEmpty());
             heardAtMillis.keySet().retainAll(awaitedSinceMillis.keySet());
@@ -71,6 +80,7 @@ public final class Silence {
     void hear(String node) {
         heardAtMillis.put(node, nowMillis);
         lastInOutageMillis.remove(node);
+        silentInEarlierTermsMillis.remove(node);
     }
 
     /** For each round of planning, since it goes through all nodes. One that has been gone on its own joins no outage. */
@@ -128,7 +138,7 @@ public final class Silence {
     }
 
     boolean isGone(String node) {
-        return silentMillis(node) > GONE_AFTER.toMillis();
+        return !isAwaited(node) && silentInAllTermsMillis(node) > GONE_AFTER.toMillis();
     }
 
     boolean isInOutage(String node) {
@@ -142,6 +152,10 @@ public final class Silence {
 
     private static Map<String, Long> countByZone(List<NodeAddress> nodes) {
         return nodes.stream().collect(Collectors.groupingBy(NodeAddress::zone, Collectors.counting()));
+    }
+
+    private long silentInAllTermsMillis(String node) {
+        return silentMillis(node) + (isInRoster(node) ? silentInEarlierTermsMillis.getOrDefault(node, 0L) : 0);
     }
 
     private long silentMillis(String node) {
