@@ -10,4 +10,4 @@
 
 **Cost.** A node that restarts into a day whose plan it does not get erases up to a minute later.
 
-**Tests.** `HorizonTest`, `UpgradeTest.theViewShowsAChangedLatenessOnlyOnceRelease4IsShutOut`.
+**Tests.** `HorizonTest`, `UpgradeTest.theViewShowsAChangedLatenessOnlyOnceRelease4IsShutOut`. `LedgerMachineTest.aCopyWithoutALeaderDestroysItsKeysOnTime` jumped into a day without a plan, and so met the wait. It is now two tests: one jumps into a planned day, and one has no plan but has been running for the minute.

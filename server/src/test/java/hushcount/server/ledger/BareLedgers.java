@@ -190,6 +190,13 @@ final class BareLedgers extends StagedViews implements AutoCloseable {
                 current().progress());
     }
 
+    void planAnotherDay() {
+        Schedule schedule = current().schedule();
+        Day next = day(schedule.days().getLast().number() + 1, CAPS);
+        set(schedule.withDays(
+                NOON, Stream.concat(schedule.days().stream(), Stream.of(next)).toList()));
+    }
+
     void setClock(int minute) {
         set(new Progress(null, minute, current().progress().durableMinute(), Minutes.startMillis(minute), 0));
     }

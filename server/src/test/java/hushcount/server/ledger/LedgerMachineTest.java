@@ -14,6 +14,7 @@ import hushcount.server.store.DayKeys;
 import hushcount.server.store.Directories;
 import hushcount.server.view.LedgerShard;
 import hushcount.server.view.Placement;
+import hushcount.server.view.Progress;
 import hushcount.wire.HashRange;
 import hushcount.wire.Verdict;
 import hushcount.wire.Verdicts;
@@ -135,11 +136,34 @@ class LedgerMachineTest {
     void aCopyWithoutALeaderDestroysItsKeysOnTime() throws IOException {
         try (BareLedgers ledgers = new BareLedgers(root, THREE, LedgerLimits.TINY)) {
             fillAndSnapshot(ledgers);
+            ledgers.planAnotherDay();
             ledgers.stop("b");
             ledgers.stop("c");
             assertThat(wholeKeys(ledgers)).isNotEmpty();
 
             ledgers.setClock(HORIZON + Minutes.firstOf(1));
+
+            until(() -> wholeKeys(ledgers).isEmpty() && ledgers.on("a").listenerBytes() == 0);
+        }
+    }
+
+    @Test
+    @Lengthy
+    @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void aCopyDestroysItsKeysOnTimeAlsoIfItWasCutOffBeforeTheDaysPlan() throws IOException {
+        try (BareLedgers ledgers = new BareLedgers(root, THREE, LedgerLimits.TINY)) {
+            int due = HORIZON + Minutes.firstOf(1);
+            fillAndSnapshot(ledgers);
+            ledgers.stop("b");
+            ledgers.stop("c");
+
+            // The node takes the clock's jump for a pause of its own, after which it waits for the plan.
+            ledgers.set(new Progress(
+                    null, due - 1, ledgers.current().progress().durableMinute(), Minutes.startMillis(due) - 1000, 0));
+            assertThat(Eventually.holdsWithin(
+                            Horizon.WAIT_FOR_PLAN, () -> wholeKeys(ledgers).isEmpty()))
+                    .isFalse();
+            ledgers.setClock(due);
 
             until(() -> wholeKeys(ledgers).isEmpty() && ledgers.on("a").listenerBytes() == 0);
         }
