@@ -5,6 +5,7 @@ import hushcount.formats.Json;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.settings.Settings;
 import hushcount.server.settings.SettingsToml;
+import hushcount.server.view.Level;
 import java.io.IOException;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;
@@ -31,7 +32,10 @@ final class ConfigCommand {
     void apply(@Parameters(paramLabel = "FILE", description = "Settings in TOML.") Path file) throws IOException {
         Settings current = settings(admin.request(new AdminRequest.ShowConfig()));
         Settings next = CreationOptions.readSettings(file, toml -> SettingsToml.parseReplacement(toml, current));
-        print(admin.request(new AdminRequest.ApplyConfig(next)));
+        // During an upgrade, a node of the older release cannot read this one's rules.
+        Level level = Level.at(
+                admin.request(new AdminRequest.ShowUpgrade()).required("level").asInt());
+        print(admin.request(new AdminRequest.ApplyConfig(next.atMost(level.rules()))));
     }
 
     private static void print(JsonNode answer) {

@@ -132,6 +132,8 @@ final class IngestEndpoints {
             }
             events.add(event.timeMillis());
         }
+        // From here on events may count, so no refusal may take their verdicts' place.
+        exchange.reply().guardWith(() -> {});
         Results.write(
                 ingest.judge(exchange.token().name(), events, patienceLeft(body), exchange::keepUntil),
                 statusIfRefused,

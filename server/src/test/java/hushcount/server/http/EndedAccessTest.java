@@ -11,6 +11,8 @@ import java.net.Socket;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
 import java.util.Iterator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Requests that were let in before their token ended. */
@@ -32,6 +34,19 @@ class EndedAccessTest extends WithStagedNode {
         node.controller.published = StagedController.LATEST + 1;
         node.controller.announce();
         assertThatThrownBy(lines::next).isInstanceOf(UncheckedIOException.class);
+    }
+
+    @Test
+    void eventsThatWereJudgedGetTheirVerdictsAfterTheRevocation() throws Exception {
+        node.whenJudging = () -> {
+            node.controller.tokens.clear();
+            node.controller.announce();
+        };
+        String events = IntStream.range(0, 5000)
+                .mapToObj(id -> IngestTest.event("e" + id).strip())
+                .collect(Collectors.joining("\n"));
+        assertThat(node.post("ingest", "/v1/events", IngestTest.NDJSON, events).status())
+                .isEqualTo(200);
     }
 
     @Test

@@ -95,6 +95,7 @@ final class StagedNode implements AutoCloseable {
     final HttpClient client;
     final HttpApi api;
     volatile boolean ledgerBusy;
+    volatile Runnable whenJudging = () -> {};
     /** Calls to peers hold up their thread until this completes. */
     volatile CompletableFuture<?> callsMayBegin = CompletableFuture.completedFuture(null);
     /** Calls to peers throw, as they would on a full heap. */
@@ -214,6 +215,7 @@ final class StagedNode implements AutoCloseable {
 
     /** Counts each id once, in its own minute, unless it is older than the cluster. */
     private CompletableFuture<byte[]> judge(byte[] request) {
+        whenJudging.run();
         List<Ingest.Outcome> outcomes = new ArrayList<>();
         for (Ingest.Part part : Ingest.decodeRequest(request)) {
             Verdicts verdicts = new Verdicts(part.batch().count());
