@@ -91,6 +91,7 @@ class Retries(unittest.TestCase):
         pandas, numpy = import_module("pandas"), import_module("numpy")
         frame = pandas.read_csv(StringIO("user,playlist,seen\n42,,\n,mix,2026-03-06"), parse_dates=["seen"])
         odd = [pandas.NA, pandas.Timedelta(1), numpy.array([numpy.nan]), float("inf"), {(1, 2): b"x"}, 2.0**53, 0.5]
+        odd += [numpy.timedelta64(5, "s"), numpy.timedelta64(5, "ns")]
         whole = [numpy.int64(7), Decimal("7.0")]
         events = frame.to_dict("records") + [{"user": value} for value in whole + odd]
 
@@ -137,6 +138,25 @@ class Retries(unittest.TestCase):
         client = hushcount.Client(f"http://{given}", "token")
 
         self.assertEqual([len(client.counts({"track": "t"})) for _ in range(2)], [0, 1])
+
+    def test_a_proxy_is_asked_again_after_one_node_that_is_out_of_reach(self) -> None:
+        counted = (200, results("counted"))
+        proxy = self.serve(counted, (429, {}), (207, results("late")), counted, names="127.0.0.2:1,127.0.0.2:2")
+        client = hushcount.Client(f"http://{proxy}", "token")
+        connect = HTTPConnection.connect
+        dropped = []
+
+        def firewall(connection: HTTPConnection) -> None:
+            if connection.host == "127.0.0.2":
+                dropped.append(connection.port)
+                raise TimeoutError
+            connect(connection)
+
+        with patch.object(HTTPConnection, "connect", firewall):
+            verdicts = [client.send([event])[0] for event in EVENTS]
+
+        self.assertEqual(verdicts[1], hushcount.Verdict("late", may_have_counted=False))
+        self.assertEqual(dropped, [1])
 
     def test_a_paused_node_is_left_before_the_patience_runs_out(self) -> None:
         with socket.create_server(("127.0.0.1", 0)) as paused:

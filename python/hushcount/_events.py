@@ -5,6 +5,7 @@ from collections.abc import Mapping
 from datetime import date
 from decimal import Decimal
 from numbers import Integral, Real
+from operator import index
 from uuid import UUID
 
 # From here on a float stands for several whole numbers.
@@ -30,7 +31,8 @@ def _to_json(value: object, ids_of_parents: tuple[int, ...]) -> object:
     if isinstance(value, UUID):
         return str(value)
     if isinstance(value, Integral):
-        return int(value)
+        # NumPy calls its durations integral too, but they have no index.
+        return index(value) if hasattr(value, "__index__") else {}
     # One gap makes floats of a frame's whole column of integers.
     if isinstance(value, float) and value.is_integer() and abs(value) < _FIRST_INEXACT_FLOAT:
         return int(value)

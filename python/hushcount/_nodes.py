@@ -36,6 +36,10 @@ class Unavailable(Exception):
     """No node answered in time. Asking again later may work."""
 
 
+class _OutOfReach(Exception):
+    """A node that the cluster named took no connection. Behind a proxy, none may."""
+
+
 @dataclass(frozen=True)
 class Answer:
     status: int
@@ -50,6 +54,11 @@ class Answer:
     @property
     def detail(self) -> str:
         return str(self.body.get("detail", "some events have no verdict"))
+
+
+def _no_answer(url: SplitResult, error: Exception, untrusted: Sequence[Exception]) -> Answer:
+    detail = "; ".join([f"no answer from {url.netloc}: {error}", *map(str, untrusted[:1])])
+    return Answer(0, {"detail": detail}, timed_out=isinstance(error, TimeoutError))
 
 
 def _keeps_token_secret(url: SplitResult) -> bool:
@@ -87,22 +96,39 @@ class Nodes:
     def ask(self, path: str, body: bytes | None, content_type: str, timeout: float) -> Answer:
         """One try, at the first node that can be trusted. After a failure that may pass, the next goes to another."""
         untrusted = []
-        for url in self._in_turn:
+        unreached = None
+        untried = set(self._in_turn)
+        while url := self._first_of(untried):
+            untried.remove(url)
             try:
                 answer = self._exchange(url, path, body, content_type, timeout)
             except ssl.SSLCertVerificationError as error:
                 untrusted.append(error)
                 self._pass_over(url)
                 continue
+            except _OutOfReach as error:
+                unreached = _no_answer(url, error, untrusted)
+                self._pass_over(url)
+                if isinstance(error.__cause__, TimeoutError):
+                    self._prefer(self._first_of(untried.intersection(self._given)))
+                continue
             except (OSError, http.client.HTTPException, json.JSONDecodeError) as error:
-                detail = "; ".join([f"no answer from {url.netloc}: {error}", *map(str, untrusted[:1])])
-                answer = Answer(0, {"detail": detail}, timed_out=isinstance(error, TimeoutError))
+                answer = _no_answer(url, error, untrusted)
             if answer.may_pass:
                 self._pass_over(url)
             if answer.status == 429:
                 time.sleep(min(answer.retry_after, self._patience))
             return answer
+        if unreached:
+            return unreached
         raise untrusted[0]
+
+    def _first_of(self, urls: set[SplitResult]) -> SplitResult | None:
+        return next((url for url in self._in_turn if url in urls), None)
+
+    def _prefer(self, url: SplitResult | None) -> None:
+        with self._lock:
+            self._in_turn = sorted(self._in_turn, key=lambda other: other != url)
 
     def _pass_over(self, url: SplitResult) -> None:
         with self._lock:
@@ -118,7 +144,7 @@ class Nodes:
         connection = self._connection_to(url)
         done = threading.Event()
         try:
-            connection.connect()
+            self._connect(url, connection)
             connection.sock.settimeout(timeout)
             threading.Thread(target=self._hang_up_if_paused, args=(url, connection.sock, done), daemon=True).start()
             headers = {
@@ -138,6 +164,14 @@ class Nodes:
         finally:
             done.set()
             connection.close()
+
+    def _connect(self, url: SplitResult, connection: http.client.HTTPConnection) -> None:
+        try:
+            connection.connect()
+        except OSError as error:
+            if url in self._given or isinstance(error, ssl.SSLCertVerificationError):
+                raise
+            raise _OutOfReach(error) from error
 
     def _hang_up_if_paused(self, url: SplitResult, link: socket.socket, done: threading.Event) -> None:
         """The system takes connections for a paused node, which only a probe tells from one that works on a request."""

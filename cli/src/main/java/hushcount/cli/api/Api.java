@@ -365,6 +365,9 @@ public final class Api {
                 }
             } catch (ConnectException | HttpConnectTimeoutException e) {
                 // Nothing was sent, so any request may go to the next node.
+                if (e instanceof HttpConnectTimeoutException) {
+                    nodes.fallBack(url, untried);
+                }
                 if (isFirst && e instanceof HttpConnectTimeoutException) {
                     // On a busy machine a process's first handshake can time out by itself.
                     untried.addLast(url);

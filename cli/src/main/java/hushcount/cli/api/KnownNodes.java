@@ -4,6 +4,7 @@ import hushcount.server.http.OtherNodes;
 import hushcount.server.identity.NodeAddress;
 import java.net.URI;
 import java.net.http.HttpResponse;
+import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -38,6 +39,17 @@ final class KnownNodes {
     synchronized void passOver(URI node) {
         if (inTurn.contains(node)) {
             inTurn.addLast(node);
+        }
+    }
+
+    /** Behind a proxy every named node may be out of reach, so after a wait for one, a given node is next. */
+    synchronized void fallBack(URI unreached, Deque<URI> untried) {
+        if (!given.contains(unreached)) {
+            untried.stream().filter(given::contains).findFirst().ifPresent(next -> {
+                untried.remove(next);
+                untried.addFirst(next);
+                inTurn.addFirst(next);
+            });
         }
     }
 

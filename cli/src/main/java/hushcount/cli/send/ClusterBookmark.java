@@ -17,11 +17,13 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 
 /** A bookmark among the cluster's {@link Bookmarks}. It is saved in the background, so it may be some seconds behind after a kill. */
 final class ClusterBookmark implements Bookmark, AutoCloseable {
     private static final Duration PERIOD = Duration.ofSeconds(10);
     private static final Duration CLOSE_PATIENCE = Duration.ofSeconds(5);
+    private static final int NO_ROOM = 409;
 
     private final Api api;
     private final String reader;
@@ -29,6 +31,7 @@ final class ClusterBookmark implements Bookmark, AutoCloseable {
     private final Map<Integer, Place> unsaved = new ConcurrentHashMap<>();
     private CompletableFuture<?> saving = CompletableFuture.completedFuture(null);
     private Deadline nextSave = Deadline.after(Duration.ZERO);
+    private volatile Api.@Nullable Response lastAnswer;
 
     ClusterBookmark(Api api, String group, TopicIdentity topic) {
         this.api = api;
@@ -56,11 +59,25 @@ final class ClusterBookmark implements Bookmark, AutoCloseable {
                         partition.partition(), new Place(reader, partition.partition(), topic.id(), offset.offset()));
             }
         });
-        saveIfDue();
+        startSaveIfDue();
     }
 
     @Override
     public void saveIfDue() {
+        requireRoom();
+        startSaveIfDue();
+    }
+
+    /** A group without a bookmark would pass for new once Kafka has dropped its offsets. */
+    private void requireRoom() {
+        Api.Response answer = lastAnswer;
+        if (answer != null && answer.status() == NO_ROOM) {
+            throw new Failure(
+                    "a gap could go unseen in this group, so use one that the cluster knows", answer.refusal());
+        }
+    }
+
+    private void startSaveIfDue() {
         if (!unsaved.isEmpty() && saving.isDone() && nextSave.passed()) {
             nextSave = Deadline.after(PERIOD);
             saving = CompletableFuture.runAsync(this::save, Thread::startVirtualThread);
@@ -71,7 +88,9 @@ final class ClusterBookmark implements Bookmark, AutoCloseable {
         List<Place> places = List.copyOf(unsaved.values());
         try {
             if (!places.isEmpty()) {
-                api.query(Bookmarks.HTTP_PATH, new Places(places)).require();
+                Api.Response answer = api.query(Bookmarks.HTTP_PATH, new Places(places));
+                lastAnswer = answer;
+                answer.require();
                 places.forEach(place -> unsaved.remove(place.partition(), place));
             }
         } catch (Failure e) {
@@ -84,5 +103,6 @@ final class ClusterBookmark implements Bookmark, AutoCloseable {
         saving.thenRunAsync(this::save, Thread::startVirtualThread)
                 .completeOnTimeout(null, CLOSE_PATIENCE.toNanos(), TimeUnit.NANOSECONDS)
                 .join();
+        requireRoom();
     }
 }

@@ -10,6 +10,8 @@ import hushcount.server.http.OtherNodes;
 import hushcount.server.tls.Certificates;
 import hushcount.server.tls.TlsFiles;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -39,6 +41,25 @@ class KnownNodesTest {
     @AfterEach
     void stop() {
         nodes.forEach(node -> node.stop(0));
+    }
+
+    @Test
+    void aProxyIsAskedAgainAfterOneNodeThatIsOutOfReach() throws IOException {
+        try (var silent = new ServerSocket(0, 0, InetAddress.ofLiteral(OWN_HOST))) {
+            String named = OWN_HOST + ":" + silent.getLocalPort() + "," + addressOf(start(OWN_HOST, ""));
+            HttpsServer proxy = start(OWN_HOST, named);
+            proxy.createContext("/away", exchange -> {
+                try (exchange) {
+                    exchange.sendResponseHeaders(502, -1);
+                }
+            });
+            Api api = api(proxy);
+            assertThat(api.get("/v1/top").status()).isEqualTo(200);
+            assertThat(api.get("/away").status()).isEqualTo(502);
+
+            assertThat(api.get("/v1/top").headers().firstValue(OtherNodes.NODES))
+                    .contains(named);
+        }
     }
 
     @Test

@@ -22,14 +22,16 @@ public final class OtherNodes {
 
     /**
      * Nothing for a caller behind a proxy, who need not know the nodes and may not reach them. Producers are told anyway, as
-     * their route names the nodes too.
+     * their route names the nodes too, but not of nodes on loopback: on the producer's machine, those addresses may be another cluster's.
      */
     static Optional<String> toName(List<NodeAddress> nodes, String dialled, Role caller) {
         String direct = dialled.replaceFirst("^localhost:", "127.0.0.1:");
-        if (caller != Role.INGEST
-                && nodes.stream()
-                        .map(NodeAddress::authority)
-                        .noneMatch(address -> address.equalsIgnoreCase(dialled) || address.equals(direct))) {
+        boolean dialledANode = nodes.stream()
+                .map(NodeAddress::authority)
+                .anyMatch(address -> address.equalsIgnoreCase(dialled) || address.equals(direct));
+        if (!dialledANode
+                && (caller != Role.INGEST
+                        || nodes.stream().map(NodeAddress::host).anyMatch(NodeAddress::isLoopback))) {
             return Optional.empty();
         }
         return Optional.of(ThreadLocalRandom.current()

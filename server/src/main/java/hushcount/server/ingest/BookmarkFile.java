@@ -25,7 +25,7 @@ final class BookmarkFile {
     private static final Logger LOG = LoggerFactory.getLogger(BookmarkFile.class);
     private static final FileFormat FORMAT = new FileFormat("BKMK", 1);
     static final int MOST_ENTRIES = 20_000;
-    /** In a full file, an entry gives way to a new one only if it is so much older. */
+    /** In a full file, a reader's last entry gives way to a new reader only if it is so much older. */
     private static final Duration ABANDONED_AFTER = Duration.ofDays(366);
 
     /** The later of two wins, and not the further, since an operator may set a group's offsets back. */
@@ -60,8 +60,9 @@ final class BookmarkFile {
         List<Entry> newest = newestOfEach(all);
         long nowMillis =
                 added.entries().stream().mapToLong(Entry::savedMillis).max().orElse(0);
-        if (newest.size() > MOST_ENTRIES
-                && newest.get(MOST_ENTRIES).savedMillis() > nowMillis - ABANDONED_AFTER.toMillis()) {
+        List<Entry> readers = firstOfEachReader(newest);
+        if (readers.size() > MOST_ENTRIES
+                && readers.get(MOST_ENTRIES).savedMillis() > nowMillis - ABANDONED_AFTER.toMillis()) {
             return false;
         }
         write(newest);
@@ -97,13 +98,25 @@ final class BookmarkFile {
                 .toList();
     }
 
+    private static List<Entry> firstOfEachReader(List<Entry> entries) {
+        Set<String> seen = new HashSet<>();
+        return entries.stream()
+                .filter(entry -> seen.add(entry.place().reader()))
+                .toList();
+    }
+
+    /** The oldest go, but each reader keeps one. It then cannot pass for new, and is owed its other partitions from their start. */
+    private static List<Entry> thoseThatFit(List<Entry> newestFirst) {
+        Set<Entry> kept = Stream.concat(firstOfEachReader(newestFirst).stream(), newestFirst.stream())
+                .distinct()
+                .limit(MOST_ENTRIES)
+                .collect(Collectors.toSet());
+        return newestFirst.stream().filter(kept::contains).toList();
+    }
+
     private void write(List<Entry> newestFirst) {
         try {
-            AtomicFile.write(
-                    file,
-                    FORMAT,
-                    Json.write(
-                            new Entries(newestFirst.stream().limit(MOST_ENTRIES).toList())));
+            AtomicFile.write(file, FORMAT, Json.write(new Entries(thoseThatFit(newestFirst))));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -104,8 +104,7 @@ public final class Bookmarks implements BackedUpBookmarks {
         if (answers.byNode().values().stream().anyMatch(answer -> Arrays.equals(answer, NO_ROOM))) {
             throw new Refusal(
                     409,
-                    "The cluster has the bookmarks of " + BookmarkFile.MOST_ENTRIES
-                            + " partitions, which is the limit.");
+                    "The cluster has the bookmarks of " + BookmarkFile.MOST_ENTRIES + " groups, which is the limit.");
         }
         answers.requireMostOf(controller);
     }

@@ -24,6 +24,14 @@ class OtherNodesTest {
     }
 
     @Test
+    void nodesOnLoopbackAreNotNamedThroughAForwardedPort() {
+        List<NodeAddress> local = List.of(new NodeAddress("n1", "127.0.0.1", 7700, ""));
+
+        assertThat(OtherNodes.toName(local, "127.0.0.1:9000", Role.INGEST)).isEmpty();
+        assertThat(OtherNodes.toName(local, "localhost:7700", Role.INGEST)).contains("127.0.0.1:7700");
+    }
+
+    @Test
     void behindAProxyOnlyProducersAre() {
         assertThat(OtherNodes.toName(NODES, "proxy:443", Role.ANALYST)).isEmpty();
         assertThat(OtherNodes.toName(NODES, "proxy:443", Role.INGEST)).isPresent();

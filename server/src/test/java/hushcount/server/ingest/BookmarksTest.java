@@ -100,10 +100,27 @@ class BookmarksTest {
     }
 
     @Test
+    void oldPartitionsMakeRoomForANewReaderButNoReaderIsForgotten() {
+        var full = new BookmarkFile.Entries(IntStream.range(0, BookmarkFile.MOST_ENTRIES)
+                .mapToObj(n -> new BookmarkFile.Entry(new Place(n < 2 ? "oldest" : "wide", n, "topic", 1), n))
+                .toList());
+        var later = new BookmarkFile.Entries(
+                List.of(new BookmarkFile.Entry(FIRST, 100_000), new BookmarkFile.Entry(SECOND, 100_000)));
+        var file = new BookmarkFile(folder.resolve("n1"));
+        file.add(full);
+
+        assertThat(file.add(later)).isTrue();
+
+        assertThat(file.of("group")).isEqualTo(later);
+        assertThat(file.of("oldest").entries()).hasSize(1);
+        assertThat(file.all().entries()).hasSize(BookmarkFile.MOST_ENTRIES);
+    }
+
+    @Test
     void aReaderPastTheLimitIsRefusedAndCostsNoOtherItsPlace() {
         nodes.get("n1").save(new Places(List.of(FIRST)));
         Places many = new Places(IntStream.range(0, BookmarkFile.MOST_ENTRIES)
-                .mapToObj(partition -> new Place("wide", partition, "topic", 0))
+                .mapToObj(reader -> new Place("reader" + reader, 0, "topic", 0))
                 .toList());
 
         assertThatThrownBy(() -> nodes.get("n1").save(many)).hasMessageContaining("the limit");
