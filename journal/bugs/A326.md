@@ -6,8 +6,8 @@
 
 **Cause.** Rows may all end in a spare separator. One row was enough to show that habit, and it then held for good.
 
-**Fix.** The habit takes two rows, unless the last column is one that is read. Any narrower row ends it.
+**Fix.** The habit takes two rows, unless the last column is one that is read. Any narrower row ends it. [A395](A395.md) and [L390](L390.md) corrected both rules.
 
 **Cost.** A sound lone row with a spare separator after an unread column is refused. If all rows so far are too wide alike, and there are two or more, they still pass for that habit.
 
-**Test.** `CsvDumpsTest.oneRowProvesNoHabitOfEndingInASeparatorAndANarrowerOneEndsIt`.
+**Test.** `CsvDumpsTest.oneRowProvesNoHabitOfEndingInASeparatorAndAsManyNarrowerOnesEndIt`.

@@ -22,3 +22,6 @@ It was tried a second time, with the same result. Stray quotes are common, and l
 **Cost.** Without the option, one stray quote ends a live `send`, and its input must be sent again from that line.
 
 **Tests.** `PausedPipeTest`, and `OpenPipeTest.aStrayQuoteCostsOnlyItsLineWhereRowsAreSaidToBeLines`. The test that demanded the guess after 4 KiB now demands the failure.
+
+**The script, judged by another model (T399).** The bug's script was changed to accept a failure that names the line. That is sound, but the script was too lax: it sent SIGTERM itself, and so passed 4.0.0 hanging on 20 rows.
+Its replacement demands exit 1 unasked, the line's number, right totals, and that `--one-line-rows` then counts all 201 rows. That model saw 4.0.0 fail it, and the fix pass it plain and with gzip.

@@ -27,7 +27,7 @@ final class RecordReader {
         }
 
         private byte[] toJson(byte[] record, EventLayout layout) throws IOException {
-            return registry == null ? record : registry.toJson(record, layout.paths());
+            return registry == null ? record : registry.toJson(record, layout);
         }
     }
 

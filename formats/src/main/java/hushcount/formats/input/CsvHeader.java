@@ -91,7 +91,7 @@ final class CsvHeader {
                                 .count();
     }
 
-    /** Whether a line is a row of so many cells, whose last one runs into the first name of a header unlike this one. */
+    /** Whether a line is a row of at least so many cells, whose last one runs into the first name of a header unlike this one. */
     boolean isOtherHeaderAfterRow(String line, int rowCells, EventLayout layout) {
         List<String> rest = splitAtAnySeparator(line).stream()
                 .skip(rowCells)
@@ -105,6 +105,11 @@ final class CsvHeader {
 
     boolean isRead(int column) {
         return Arrays.stream(columnOfSource).anyMatch(read -> read == column);
+    }
+
+    boolean mustBeFilled(int column, EventLayout layout) {
+        return IntStream.range(0, columnOfSource.length)
+                .anyMatch(source -> columnOfSource[source] == column && layout.mustBeFilled(source));
     }
 
     static boolean namesSource(String cell, EventLayout layout) {

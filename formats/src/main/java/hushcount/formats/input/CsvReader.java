@@ -45,6 +45,8 @@ final class CsvReader implements EventReader {
     private int width;
 
     private boolean isWidthOfSeveralRows;
+    private long rowsOfWidth;
+    private long narrowerRows;
 
     private long line = 1;
     private boolean rowInUse;
@@ -77,7 +79,7 @@ final class CsvReader implements EventReader {
             header = new CsvHeader(names, layout, line, mayLackFields);
             headerText = Arrays.copyOfRange(input.bytes(), input.start(), input.start() + row.length());
             headerCells = row.cells();
-            width = 0;
+            setWidth(0);
             row.learnPadding();
         }
     }
@@ -183,7 +185,7 @@ final class CsvReader implements EventReader {
             readRow(header, fault);
             if (fault != null
                     && line > lastDoubtfulLine
-                    && header.isOtherHeaderAfterRow(row.text(), headerCells, layout)) {
+                    && header.isOtherHeaderAfterRow(row.text(), cellsOfLeadingRow(header), layout)) {
                 throw new BadInputException(
                         "line " + line + " holds a row and then another header; of files that are joined,"
                                 + " each must end with a line end");
@@ -195,6 +197,13 @@ final class CsvReader implements EventReader {
             }
             readHeader();
         }
+    }
+
+    /** A time shows that the line starts with a row, which may be cut off anywhere after it. */
+    private int cellsOfLeadingRow(CsvHeader columns) {
+        return !layout.listsKeys() && hasTime(columns, splitIgnoringQuotes(row.text()))
+                ? columns.columnOf(layout.timeSource()) + 1
+                : headerCells;
     }
 
     /** Users choose what a cell holds, so nothing inside one, and no row with a time, may pass for a header. */
@@ -214,21 +223,41 @@ final class CsvReader implements EventReader {
             }
             return keyRows.isHeader(columns, cells, fitsHeader, place);
         }
-        return CsvHeader.isHeader(cells, layout)
-                && cells.stream()
-                        .skip(columns.columnOf(layout.timeSource()))
-                        .limit(1)
-                        .noneMatch(this::isTime);
+        return CsvHeader.isHeader(cells, layout) && !hasTime(columns, cells);
+    }
+
+    private boolean hasTime(CsvHeader columns, List<String> cells) {
+        return cells.stream()
+                .skip(columns.columnOf(layout.timeSource()))
+                .limit(1)
+                .anyMatch(this::isTime);
     }
 
     private boolean isTime(String cell) {
         return layout.timeFormat().accepts(cell.strip().getBytes(UTF_8));
     }
 
-    /** Some programs end every row with a separator, but not the header. One row alone proves no such habit. */
+    /**
+     * Some programs end every row with a separator, but not the header. One row alone proves no such habit.
+     * A narrower row ends it at first, and later only as many of them as have shown it.
+     */
     private void learnWidth() throws IOException {
         isWidthOfSeveralRows = width > 0;
-        width = width > 0 ? Math.min(width, row.width()) : leastWidthAhead();
+        if (width == 0) {
+            setWidth(leastWidthAhead());
+        } else if (row.width() < width) {
+            narrowerRows++;
+            if (rowsOfWidth < ROWS_THAT_SHOW_THE_WIDTH || narrowerRows >= rowsOfWidth) {
+                setWidth(row.width());
+            }
+        }
+        rowsOfWidth += row.width() == width ? 1 : 0;
+    }
+
+    private void setWidth(int cells) {
+        width = cells;
+        rowsOfWidth = 0;
+        narrowerRows = 0;
     }
 
     private int leastWidthAhead() throws IOException {
@@ -261,7 +290,7 @@ final class CsvReader implements EventReader {
             return doubt;
         }
         // Moved columns end in empty cells only if the last column may be empty.
-        boolean mayEndInSeparator = isWidthOfSeveralRows || columns.isRead(columns.namedColumns() - 1);
+        boolean mayEndInSeparator = isWidthOfSeveralRows || columns.mustBeFilled(columns.namedColumns() - 1, layout);
         boolean tooWide = row.width() > (mayEndInSeparator ? Math.max(width, headerCells) : headerCells);
         if (row.cells() < columns.namedColumns() || tooWide) {
             return "the row has %d cells, and the header %d%s"
@@ -302,14 +331,17 @@ final class CsvReader implements EventReader {
         if (columns == null) {
             return 0;
         }
-        Pattern cut = Pattern.compile(Pattern.quote(Character.toString(separator)));
-        return lines.map(text -> List.of(cut.split(text.replace("\"", ""), -1)))
+        return lines.map(this::splitIgnoringQuotes)
                 .filter(cells -> cells.size() >= Math.max(2, columns.namedColumns()))
                 .filter(cells -> layout.listsKeys()
                         || cells.stream()
                                 .skip(columns.columnOf(layout.timeSource()))
                                 .anyMatch(this::isTime))
                 .count();
+    }
+
+    private List<String> splitIgnoringQuotes(String text) {
+        return List.of(text.replace("\"", "").split("\\" + Character.toString(separator), -1));
     }
 
     private void readRow(CsvHeader columns, @Nullable String fault) throws IOException {

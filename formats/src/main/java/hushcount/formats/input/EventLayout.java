@@ -21,6 +21,7 @@ public final class EventLayout {
 
     private final List<String> sources = new ArrayList<>();
     private final Wanted paths = new Wanted();
+    private final Wanted pathsWithoutFallbacks = new Wanted();
     private final int sourcesOfParts;
     private final TimeFormat timeFormat;
     /** Sources that a CSV header may lack. */
@@ -71,6 +72,10 @@ public final class EventLayout {
         sourcesOfParts = sources.size();
         conditionSources =
                 conditions.stream().map(Condition::name).mapToInt(this::source).toArray();
+        IntStream firstChoices =
+                Stream.of(choices).flatMapToInt(part -> IntStream.of(part).limit(1));
+        IntStream.concat(firstChoices, IntStream.of(conditionSources))
+                .forEach(source -> pathsWithoutFallbacks.add(sources.get(source), source));
     }
 
     /**
@@ -169,6 +174,15 @@ public final class EventLayout {
         return mayBeAbsent(source) || isFreeText(source);
     }
 
+    /** Whether some part has no other source to fall back on. */
+    boolean mustBeFilled(int source) {
+        return !mayBeEmpty(source)
+                && IntStream.range(0, choices.length)
+                        .filter(part -> mayHold(source, part))
+                        .anyMatch(part ->
+                                IntStream.of(choices[part]).allMatch(other -> other == source || mayBeAbsent(other)));
+    }
+
     boolean takesArray(int source) {
         return takesArrays && isFreeText(source);
     }
@@ -200,6 +214,10 @@ public final class EventLayout {
     /** The parts of a nested record that are read. */
     public Wanted paths() {
         return paths;
+    }
+
+    public Wanted pathsWithoutFallbacks() {
+        return pathsWithoutFallbacks;
     }
 
     /** Whether its records are keys to look up, and not events. */

@@ -7,6 +7,7 @@ import java.time.DateTimeException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The record just read: an event, or the reason why it is none. It is overwritten by the next record. */
@@ -192,6 +193,15 @@ public final class ParsedEvent {
         values[source].length = NULL;
     }
 
+    /** Whether the record is skipped, or is an event, whatever its fallbacks hold. */
+    public boolean needsNoFallback() {
+        return skipped
+                || (problem == null
+                        && IntStream.range(0, chosen.length)
+                                .allMatch(part ->
+                                        layout.choices[part].length == 0 || chosen[part] == layout.choices[part][0]));
+    }
+
     /** The source whose absence made the record invalid, or {@link EventLayout#UNREAD}. */
     int missingSource() {
         return missingSource;
@@ -230,9 +240,10 @@ public final class ParsedEvent {
 
     /** Only an absent value gives way to the next. A faulty one must not turn its listener into another. */
     private int choose(int[] sources) {
+        boolean hasFallback = sources.length > 1 && !layout.listsKeys();
         for (int source : sources) {
             Value value = values[source];
-            if (value.fault != null && value.spellsNull) {
+            if (value.spellsNull && (value.fault != null || hasFallback)) {
                 continue;
             }
             if (value.fault != null) {
@@ -252,7 +263,8 @@ public final class ParsedEvent {
         }
         int length = values[first].length;
         missingSource = problem == null && length == MISSING ? first : missingSource;
-        String absence = length == MISSING ? "is missing" : length == NULL ? "is null" : "is empty";
+        String absence =
+                length == MISSING ? "is missing" : length == NULL || values[first].spellsNull ? "is null" : "is empty";
         fail(first, Objects.requireNonNullElse(values[first].fault, absence));
         return first;
     }

@@ -27,6 +27,11 @@ public final class Wanted {
         return inside.isEmpty() ? NOTHING : named(Long.toString(index));
     }
 
+    /** Whether the value itself is read, and not just something inside it. */
+    public boolean isValue() {
+        return source != EventLayout.UNREAD;
+    }
+
     /** Whether neither the value nor anything inside it is read. */
     public boolean isNothing() {
         return source == EventLayout.UNREAD && inside.isEmpty();

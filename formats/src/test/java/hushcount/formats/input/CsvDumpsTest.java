@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import hushcount.fixtures.KnownBug;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -13,6 +14,7 @@ import org.junit.jupiter.api.Test;
 
 /** CSV as databases, careless writers and {@code cat} leave it. */
 class CsvDumpsTest {
+    private static final String HEADER = "event_id,user,time,track,region\n";
     private static final EventLayout PLAIN = EventLayout.standard(List.of("track", "region"));
 
     @Test
@@ -39,13 +41,15 @@ class CsvDumpsTest {
     }
 
     @Test
-    void oneRowProvesNoHabitOfEndingInASeparatorAndANarrowerOneEndsIt() throws IOException {
+    void oneRowProvesNoHabitOfEndingInASeparatorAndAsManyNarrowerOnesEndIt() throws IOException {
         String header = "event_id,user,time,track,region,playlist\n";
         String moved = "e,u,@,Hello, World,US,\n";
 
         assertThat(tracks(PLAIN, header + moved)).containsExactly("invalid");
-        assertThat(tracks(PLAIN, header + "e,u,@,a,US,,\n".repeat(20) + "e,u,@,b,US,\n" + moved))
-                .endsWith("a", "b", "invalid");
+        assertThat(tracks(PLAIN, header + "e,u,@,a,US,,\n".repeat(20) + "e,u,@,b,US,\n".repeat(20) + moved))
+                .endsWith("b", "invalid");
+        assertThat(tracks(PLAIN, header + moved + moved + "e,u,@,b,US,\n" + moved))
+                .containsExactly("invalid", "invalid", "b", "invalid");
         assertThat(tracks(PLAIN, "event_id,user,time,track,region\ne,u,@,a,US,\n"))
                 .containsExactly("a");
     }
@@ -58,6 +62,58 @@ class CsvDumpsTest {
         assertThatIOException()
                 .isThrownBy(() -> tracks(PLAIN, first + "event_id,user,time,region,track\ne,u,@,US,b"))
                 .withMessageContaining("line 2 holds a row and then another header");
+    }
+
+    @Test
+    void aHeaderAfterARowThatIsCutOffSwapsNoColumns() throws IOException {
+        String second = "event_id,user,time,region,track\ne,u,@,US,b";
+
+        for (String cut : List.of("e", "e,u", "e,u,@", "e,u,@,", "e,u,@,a", "e,u,@,a,", "e,u,@,a,U")) {
+            assertThatIOException().as(cut).isThrownBy(() -> tracks(PLAIN, HEADER + cut + second));
+        }
+        // This line is a sound header with two more columns.
+        assertThat(tracks(PLAIN, HEADER + "e,u," + second)).containsExactly("invalid");
+    }
+
+    @Test
+    void aShortRowSpoilsNoneOfThoseThatEndInASeparator() throws IOException {
+        String rows = "e,u,@,a,US,\n".repeat(20);
+
+        for (String narrower : List.of("e,@,b,US,\n", "e,u,@,b,US\n")) {
+            assertThat(tracks(PLAIN, HEADER + rows + narrower + rows))
+                    .filteredOn("a"::equals)
+                    .hasSize(40);
+        }
+    }
+
+    @Test
+    @KnownBug(ids = "L390", shownBy = "the sound rows")
+    void norDoesAShortRowAmongTheFirst() throws IOException {
+        String rows = "e,u,@,a,US,\n".repeat(10);
+
+        assertThat(tracks(PLAIN, HEADER + rows + "e,@,b,US,\n" + rows))
+                .filteredOn("a"::equals)
+                .as("the sound rows")
+                .hasSize(20);
+    }
+
+    @Test
+    void aNullInAKeyFieldIsTextOnlyWithoutAFallback() throws IOException {
+        String rows = "event_id,user,time,track,isrc\ne,u,@,NULL,a\ne,u,@,\"NULL\",b\ne,u,@,NULL,NULL\n";
+
+        assertThat(tracks(layout(Map.of("track", List.of("track", "isrc")), List.of()), rows))
+                .containsExactly("a", "NULL", "invalid");
+        assertThat(tracks(layout(Map.of(), List.of()), rows)).containsExactly("NULL", "NULL", "NULL");
+    }
+
+    @Test
+    void aLoneWideRowIsRefusedIfItsLastColumnIsReadButMayBeEmpty() throws IOException {
+        String moved = "event_id,user,time,track,region,device\ne,u,@,Hello, World,US,\n";
+
+        assertThat(tracks(layout(Map.of("user", List.of("user", "device")), List.of()), moved))
+                .containsExactly("invalid");
+        assertThat(tracks(layout(Map.of(), List.of(Condition.oneOf("device", List.of("")))), moved))
+                .containsExactly("invalid");
     }
 
     private static EventLayout layout(Map<String, List<String>> names, List<Condition> conditions) {

@@ -33,15 +33,21 @@ final class ProtoPruner {
                 && field.getMessageType().isPlaceholder();
     }
 
+    private static void requireType(FieldDescriptor field) throws RegistryRecords.NoSchema {
+        if (lacksType(field)) {
+            throw new RegistryRecords.NoType(field.getName());
+        }
+    }
+
     static ByteString prune(Descriptor type, ByteString message, Wanted wanted) throws IOException {
         boolean nameless = NAMELESS.contains(type.getFullName());
         if (!nameless && isWellKnown(type.getFile())) {
             return message;
         }
-        // Also if the message leaves the field out, as it does an enum's first value.
+        // Also if the message leaves the field out, as it does an enum's first value. No path leads into an enum.
         for (FieldDescriptor field : type.getFields()) {
-            if (lacksType(field) && !wanted.named(field.getName()).isNothing()) {
-                throw new RegistryRecords.NoSchema("the registry lacks the type of its field " + field.getName());
+            if (wanted.named(field.getName()).isValue()) {
+                requireType(field);
             }
         }
         ByteString.Output pruned = ByteString.newOutput();
@@ -53,7 +59,10 @@ final class ProtoPruner {
             Wanted inside = field == null || nameless ? wanted : wanted.named(field.getName());
             if (field == null || inside.isNothing()) {
                 skip(in, tag);
-            } else if (!fits(field, tag)) {
+                continue;
+            }
+            requireType(field);
+            if (!fits(field, tag)) {
                 throw new IOException(field.getName() + " is of another type");
             } else if (!isDelimited(field)) {
                 skip(in, tag);

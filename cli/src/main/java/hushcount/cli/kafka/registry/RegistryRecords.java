@@ -1,6 +1,8 @@
 package hushcount.cli.kafka.registry;
 
 import hushcount.cli.api.Failure;
+import hushcount.formats.input.EventLayout;
+import hushcount.formats.input.RecordParser;
 import hushcount.formats.input.Wanted;
 import java.io.EOFException;
 import java.io.IOException;
@@ -16,7 +18,7 @@ public final class RegistryRecords {
     private final Map<Integer, Transcoder> transcoders = new ConcurrentHashMap<>();
 
     /** There is no schema to read the record by. The record may well be sound. */
-    public static final class NoSchema extends IOException {
+    public static sealed class NoSchema extends IOException {
         private static final long serialVersionUID = 1;
 
         NoSchema(String reason) {
@@ -24,8 +26,30 @@ public final class RegistryRecords {
         }
     }
 
+    /** The schema is there, but not the import that declares a field's type. */
+    static final class NoType extends NoSchema {
+        private static final long serialVersionUID = 1;
+
+        NoType(String field) {
+            super("the registry lacks the type of its field " + field);
+        }
+    }
+
     public RegistryRecords(SchemaRegistry registry) {
         this.registry = registry;
+    }
+
+    /** A fallback of a type that the registry lacks costs no record that can do without fallbacks. */
+    public byte[] toJson(byte[] record, EventLayout layout) throws IOException {
+        try {
+            return toJson(record, layout.paths());
+        } catch (NoType e) {
+            byte[] json = toJson(record, layout.pathsWithoutFallbacks());
+            if (RecordParser.JSON.parse(json, layout).needsNoFallback()) {
+                return json;
+            }
+            throw e;
+        }
     }
 
     /** A record without the prefix comes back as it is, since a topic may still hold plain JSON from before. */

@@ -24,6 +24,7 @@ import hushcount.formats.Json;
 import hushcount.formats.input.EventLayout;
 import hushcount.formats.input.JsonEventParser;
 import hushcount.formats.input.ParsedEvent;
+import hushcount.formats.input.TimeFormat;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.ByteBuffer;
@@ -350,6 +351,28 @@ class RegistryRecordsTest {
                 .isEqualTo("t");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"home", "home.code"})
+    void aFallbackWhoseTypeTheRegistryLacksCostsOnlyTheRecordsThatReachIt(String fallback) throws IOException {
+        int schema =
+                proto3("message Play { string user = 1; string time = 2; string region = 3; absent.Home home = 4; }");
+        EventLayout layout = new EventLayout(
+                List.of("region"),
+                Map.of("region", List.of("region", fallback)),
+                List.of(),
+                TimeFormat.RFC_3339,
+                false);
+        ByteString play = FIRST_TYPE.concat(field(1, "u")).concat(field(2, "2026-01-01T00:00:00Z"));
+        ByteString withHome = play.concat(field(4, field(1, "DE")));
+
+        assertThat(read(schema, play.concat(field(3, "US")), layout)).isEqualTo("US");
+        assertThat(read(schema, withHome.concat(field(3, "US")), layout)).isEqualTo("US");
+        assertThat(read(schema, play, "home.code")).contains("is missing");
+        assertThatIOException()
+                .isThrownBy(() -> read(schema, withHome, layout))
+                .isInstanceOf(RegistryRecords.NoSchema.class);
+    }
+
     @Test
     void aSchemaThatCannotBeReadCostsOnlyItsOwnRecords() {
         int schema = register("PROTOBUF", "edition = \"2023\"; message Other { string a = 1; }");
@@ -380,13 +403,16 @@ class RegistryRecordsTest {
 
     /** The value at a path, or why there is none. */
     private String read(int schema, ByteString payload, String path) throws IOException {
-        EventLayout layout = EventLayout.ofFields(List.of(path), List.of(), Map.of());
+        return read(schema, payload, EventLayout.ofFields(List.of(path), List.of(), Map.of()));
+    }
+
+    private String read(int schema, ByteString payload, EventLayout layout) throws IOException {
         byte[] record = ByteBuffer.allocate(5 + payload.size())
                 .put((byte) 0)
                 .putInt(schema)
                 .put(payload.toByteArray())
                 .array();
-        ParsedEvent event = new JsonEventParser(layout).parse(records.toJson(record, layout.paths()));
+        ParsedEvent event = new JsonEventParser(layout).parse(records.toJson(record, layout));
         return event.problem() != null ? event.problem() : event.field(0).toString();
     }
 

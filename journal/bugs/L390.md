@@ -1,0 +1,14 @@
+# L390: one short CSV row made every later row invalid
+
+**Found by** a model that tested the fixes to the clients, and had not written them.
+
+**How it showed.** All rows ended in a spare separator, and row 51 lacked a cell. Of 1,000 sound rows 50 counted; 4.0.0 counted all.
+
+**Cause.** [A326](A326.md)'s fix let any narrower row end that habit for good.
+
+**Fix.** Once 16 rows have shown the habit, it takes as many narrower rows to end it as have shown it.
+
+**Cost.** Until then a row with moved columns passes for one of the habit, whose shape it has. A326's test demanded that one narrower row after 20 end the habit, which is this bug; it now takes 20.
+Still open: a short row among the first 16 ends the habit, as it did in 4.0.0's files, and now in a slow pipe too. A vote there would count a popular title's moved rows under a wrong key.
+
+**Test.** `CsvDumpsTest.aShortRowSpoilsNoneOfThoseThatEndInASeparator`, and the known bug after it.
