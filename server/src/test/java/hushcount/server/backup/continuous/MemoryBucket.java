@@ -18,6 +18,7 @@ import java.util.TreeMap;
 final class MemoryBucket implements Bucket {
     final NavigableMap<String, byte[]> objects = new TreeMap<>();
     final Set<String> locked = new HashSet<>();
+    final Set<String> oldVersions = new HashSet<>();
     private final Map<String, byte[]> delayed = new TreeMap<>();
     private int requestsLeft = Integer.MAX_VALUE;
 
@@ -88,6 +89,7 @@ final class MemoryBucket implements Bucket {
     @Override
     public void deleteAllVersions(String prefix) throws IOException {
         deleteAll(prefix);
+        oldVersions.removeIf(name -> name.startsWith(prefix));
     }
 
     @Override

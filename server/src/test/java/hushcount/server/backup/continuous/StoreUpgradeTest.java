@@ -1,0 +1,83 @@
+package hushcount.server.backup.continuous;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import hushcount.fixtures.KnownBug;
+import hushcount.formats.Minutes;
+import hushcount.server.control.PaperCluster;
+import hushcount.server.control.state.ControllerState;
+import hushcount.server.view.Level;
+import java.io.IOException;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The cluster keeps two days, and has stored its first minute at the level of 4.0.0. */
+class StoreUpgradeTest {
+    private static final int DAY = Minutes.day(PaperCluster.FIRST_MINUTE);
+
+    private final MemoryBucket bucket = new MemoryBucket();
+    private final StoringCluster cluster =
+            new StoringCluster(StoringCluster.genesis("live", 2), PaperCluster.FIRST_MINUTE, bucket, new Random(1));
+
+    @BeforeEach
+    void storeTheFirstMinute() throws IOException {
+        moveTo(Level.FIRST);
+        storeThrough(PaperCluster.FIRST_MINUTE);
+        assertThat(bucket.namesWith("writers/")).isEmpty();
+    }
+
+    @Test
+    @KnownBug(ids = "O421", shownBy = "the advice while a takeover is refused")
+    void aClusterThatIsPutBackPastItsUpgradeIsToldToFinalizeAgain() throws IOException {
+        ControllerState snapshot = cluster.paper.state;
+        moveTo(Level.at(5));
+        cluster.backUp();
+        cluster.paper.state = snapshot;
+        assertThatThrownBy(cluster::takeOver).hasMessageContaining("has finalized its upgrade");
+        assertThatThrownBy(cluster::backUp)
+                .isInstanceOf(FolderClaim.TakenException.class)
+                .as("the advice while a takeover is refused")
+                .hasMessageContaining("finalize");
+    }
+
+    @Test
+    @KnownBug(ids = "O422", shownBy = "belongs to an earlier or another run")
+    void aClusterThatFinalizesOnAnAbandonedDayKeepsItsFolder() throws IOException {
+        cluster.abandon(DAY);
+        cluster.backUp();
+        moveTo(Level.at(5));
+        cluster.publishThrough(Minutes.firstOf(DAY + 1));
+        assertThatCode(cluster::backUp).doesNotThrowAnyException();
+    }
+
+    @Test
+    @KnownBug(ids = "N424", shownBy = "versions of the day that 4.0.0 expired")
+    void theOldVersionsOfADayThatRelease4ExpiredGoToo() throws IOException {
+        List<String> expired = bucket.namesWith(StoredDay.nameOf(cluster.day(DAY)));
+        storeThrough(Minutes.firstOf(DAY + 3));
+        // 4.0.0 deletes only the current versions.
+        bucket.oldVersions.addAll(expired);
+        List<String> next = bucket.namesWith(StoredDay.nameOf(cluster.day(DAY + 1)));
+        bucket.oldVersions.addAll(next);
+        moveTo(Level.at(5));
+        storeThrough(Minutes.firstOf(DAY + 4));
+        assertThat(bucket.oldVersions).doesNotContainAnyElementsOf(next);
+        assertThat(bucket.oldVersions)
+                .as("versions of the day that 4.0.0 expired")
+                .isEmpty();
+    }
+
+    private void storeThrough(int minute) throws IOException {
+        cluster.publishThrough(minute);
+        cluster.backUp();
+    }
+
+    private void moveTo(Level level) {
+        ControllerState state = cluster.paper.state;
+        cluster.paper.state = state.withNext(state.topology().roster().with(level));
+    }
+}
