@@ -614,3 +614,31 @@ The look-ups for prices now skip the keys that were listed, which the published 
 | `CountingBacklogTest` | A round names its ledger. The short rounds between the full ones are another ledger's, and the assertions are as before. The same ledger's short round now ends a backlog, which a new case holds. |
 | `ReadPaceTest` | The burst is 40 ms, not 400, so two cases reach the same waits after 180 and 1,800 fewer reads. H112's case asked that large reads delay every read. It moved to `TurnsTest`, where they delay only large ones, by at least as much. |
 | `EventReaderFuzzTest` | A nested member no longer forces a line through Jackson, so an escaped name does. The case now also checks that the scanner takes the undamaged line. |
+
+## Since 4.0.0
+
+Two models that had written none of it read each change to an existing test. They ran none of these tests.
+
+| Test | Change | Verdict |
+|---|---|---|
+| CalendarTest | Refuses an earlier end and other digests, not a later end | The old one demanded L212 |
+| ConnectorIT | A new `--where` group inherits no offsets | The old one demanded L320; costs a reread after 2.0.0 |
+| ScopeTest, ChangingCatalogueIT | Rows that events named are hidden; 404 became the label's own exact count | The first demanded S230; the second is as strict (ACC3) |
+| profile.test.js | Hour 3 became 2, in two zones; an error moved | The old hour was a bug; otherwise stricter |
+| PausedPipeTest | A failure replaces the guess; pauses are 10 s, not endless | The guess demanded R6. Weaker: a valid cell of row-like lines need no longer outlast any pause |
+| CatalogueRollupsIT | 4,000 more events | Assertions as strict. It avoids a chance failure; a small day can still lose its estimate |
+| CatalogueRollupsIT | Upper end 665 became 4,800 | As exact; a cost of A233 |
+| RememberedHorizonTest | Steps of 1 s, not 1 minute | Same deadline. A pause no longer counts in full, so it delays erasure |
+| JoinIT, WithholdingIT, ObjectStoreIT, FullDiskTest, VerdictsTest | More assertions; `--resume`, `take-over-store`, versions | As strict or stricter |
+| NoisyClusterIT, staged rosters | Format and level 5 | As strict |
+| VerdictJudge, Scenario | Lateness at the time; a fault with its own seeds | The same unless lateness is raised; old seeds draw the same faults |
+| LookUpTiming | Repeats a read after 429 | More lenient, and unbounded; the repeats are timed, so acceptable |
+| The rest | Signatures, helpers | No assertion changed |
+| Four store scripts | Add `take-over-store` | Sound, with the same verdicts. Without that step `recover` and `token revoke` succeed, and a second rollback revives the token despite the restore |
+| H339's script | Said to be wrong | Right by CLI10 as written. R6's fix withdrew that clause: a changed promise. The new failure after 30 s was not confirmed by a run |
+| LedgerMachineTest | Split into a planned and an unplanned day | The old one raced L202's wait of a minute. The erasure's condition stays |
+| SlowFollowersTest | A stalled follower may set the pace for 22 s, not 8 | Looser. The old bound took a fitful disk for a stalled one (H362) |
+| CsvDumpsTest | A habit of trailing separators ends after 20 narrower rows, not one | Looser. The old rule lost sound rows (L390), but a shifted row can now count until the habit ends |
+| BookmarksTest | The limit is filled with readers, not partitions | The old one demanded L396 |
+| DataFolderTest, LocalCluster | The newest format plus one; one node's API | As strict |
+| kafka-commits-early.patch | Moved to `Positions` | Equivalent by reading |

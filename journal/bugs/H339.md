@@ -8,6 +8,8 @@
 
 **Fix.** They are timed above it, and it promises one only while much input is left. So the rule of [R6](R6.md) holds for gzip too.
 
+The tester's script and its control still fail, since they demand the guess that R6's fix withdrew from the promise.
+
 **Cost.** The last kibibyte of a gzipped file is read on another thread, in smaller batches.
 
 **Test.** `OpenPipeTest.norAreTheyInGzip`, which takes the same timed wait.
