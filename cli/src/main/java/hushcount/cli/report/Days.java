@@ -18,10 +18,15 @@ record Days(LocalDate first, LocalDate last, ZoneId zone, Instant latest) {
         return areOver() ? lastMinute() : latest;
     }
 
-    /** The same days, up to the latest release of a rollup that is published so. */
+    /** The same days, up to the latest release of a rollup that is published so, unless they end between its releases. */
     Days asPublished(Publishing publishing) {
-        long sinceRelease = (latest.getEpochSecond() / 60 + 1) % publishing.minutesPerRelease();
-        return new Days(first, last, zone, latest.minus(Duration.ofMinutes(sinceRelease)));
+        return sinceRelease(lastMinute(), publishing).isZero()
+                ? new Days(first, last, zone, latest.minus(sinceRelease(latest, publishing)))
+                : this;
+    }
+
+    private static Duration sinceRelease(Instant minute, Publishing publishing) {
+        return Duration.ofMinutes((minute.getEpochSecond() / 60 + 1) % publishing.minutesPerRelease());
     }
 
     private Instant lastMinute() {

@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
 /** A rollup that counts one type of event for a label, an artist or an album as a whole, with far less noise than its tracks' sum. */
-record OwnRollup(String type, Publishing publishing) {
+record OwnRollup(String type, Publishing publishing, boolean countsListeners) {
     static final String TYPE = "type";
 
     /** Those of a day's {@code /v1/privacy} whose key is these fields and the type. */
@@ -25,7 +25,8 @@ record OwnRollup(String type, Publishing publishing) {
                         .map(type -> new OwnRollup(
                                 type.asString(),
                                 Publishing.valueOf(
-                                        rollup.required("publish").asString().toUpperCase(Locale.ROOT)))))
+                                        rollup.required("publish").asString().toUpperCase(Locale.ROOT)),
+                                rollup.requiredAt("/caps/per_key").asInt() == 1)))
                 .toList();
     }
 

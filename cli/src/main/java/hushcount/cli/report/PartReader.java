@@ -65,7 +65,8 @@ final class PartReader {
                         (_, answer) -> new Line("", "", answer))
                 : List.of();
         List<Section> sections = new ArrayList<>(List.of(byDay()));
-        boolean ownArtists = subject.keySet().equals(Set.of(LABEL, TYPE)) && countsOwnType(Set.of(ARTIST));
+        boolean ownArtists = subject.keySet().equals(Set.of(LABEL, TYPE))
+                && rollupsOfOwnType(Set.of(ARTIST)).anyMatch(rollup -> rollup.countsListeners() == listeners);
         if (ownArtists) {
             sections.add(artistsByTheirRollup());
         }
@@ -133,8 +134,12 @@ final class PartReader {
     }
 
     private boolean countsOwnType(Set<String> fields) {
+        return rollupsOfOwnType(fields).findAny().isPresent();
+    }
+
+    private Stream<OwnRollup> rollupsOfOwnType(Set<String> fields) {
         return OwnRollup.of(fields, privacy).stream()
-                .anyMatch(rollup -> rollup.type().equals(subject.get(TYPE)));
+                .filter(rollup -> rollup.type().equals(subject.get(TYPE)));
     }
 
     /** A label's rollup cannot be divided. So its tracks name its artists, and each is read from the artists' rollup. */

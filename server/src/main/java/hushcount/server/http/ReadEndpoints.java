@@ -246,7 +246,7 @@ final class ReadEndpoints {
     }
 
     private Set<String> fieldsOf(Exchange exchange, KeyListBody body, Release day) {
-        return body.fieldsOfFirstKey(day, access.catalogue(exchange.token()));
+        return body.answeringFields(day, access.catalogue(exchange.token()));
     }
 
     private Set<String> fieldsOf(Exchange exchange, Selection selection, Release day) {
@@ -326,7 +326,8 @@ final class ReadEndpoints {
             }
             room.reserve(Listings.PAGES_HEAP_BYTES);
             room.takeTurn();
-            return values.of(name, fieldsOf(exchange, body, stops.getLast().release()));
+            return values.of(
+                    name, body.fieldsOfFirstKey(stops.getLast().release(), access.catalogue(exchange.token())));
         });
         // The blocks that the body was joined from are gone.
         room.reuse((HEAP_PER_BODY_BYTE - 1L) * body.bytes());

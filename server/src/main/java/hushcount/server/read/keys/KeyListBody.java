@@ -183,6 +183,19 @@ public final class KeyListBody {
         return day.keys().onlySourceOf(spread, catalogue).isPresent() ? spread : given;
     }
 
+    /** The fields whose releases answer. They are those of the items' key if group_by divides what a rollup counts whole. */
+    public Set<String> answeringFields(Release day, Catalogue catalogue) {
+        Set<String> own = fieldsOfFirstKey(day, catalogue);
+        Set<String> divided = new HashSet<>(own);
+        groupNames().stream().filter(name -> !namesOfFirstKey.contains(name)).forEach(divided::add);
+        if (day.keys().namedBy(own).isEmpty() || day.keys().namedBy(divided).isPresent()) {
+            return own;
+        }
+        divided.removeIf(catalogue.columns()::contains);
+        divided.add(catalogue.field());
+        return day.keys().has(divided) ? divided : own;
+    }
+
     private List<String> groupNames() {
         return groupBy == null ? List.of() : groupBy;
     }

@@ -1,0 +1,94 @@
+package hushcount.cli.e2e.labels;
+
+import static hushcount.cli.e2e.labels.LabelService.BY_TRACK;
+import static hushcount.cli.e2e.labels.LabelService.column;
+import static hushcount.cli.e2e.labels.LabelService.fromCatalogue;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hushcount.cli.e2e.Cli;
+import hushcount.fixtures.KnownBug;
+import hushcount.server.identity.Role;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Reads that tracks answer although their subject has a daily rollup. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class TracksBesideRollupsIT {
+    private static final String BY_TYPE = "[[rollups]]\nkey = [\"track\", \"type\"]\nshare = 0.1\n";
+    private static final String DAILY = "publish = \"daily\"\npoints = 100\nper_key = %d\n";
+    private static final String PLAYS = "where = { type = \"play\" }\n";
+
+    private LabelService service;
+
+    @BeforeAll
+    void listen(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path work) throws IOException {
+        String labels = fromCatalogue("label") + DAILY.formatted(4);
+        String labelsPlays = fromCatalogue("label", "type") + PLAYS + DAILY.formatted(4);
+        String artistsListeners = fromCatalogue("artist", "type") + PLAYS + DAILY.formatted(1);
+        service = new LabelService(work, BY_TRACK + BY_TYPE + labels + labelsPlays + artistsListeners);
+        service.store("track,artist,label\nt1,Ada,Harbour\nt2,Bo,Harbour\nt3,Ada,Rival\n");
+        service.advanceTo("06T12:00");
+        service.play(150, "t1", "t1", "t2", "t2");
+        service.advanceTo("07T03:00");
+        service.play(100, "t1");
+        service.advanceTo("07T09:00");
+    }
+
+    @AfterAll
+    void stop() {
+        service.close();
+    }
+
+    private String reportIn(String zone) throws IOException {
+        Cli cli = service.cli(Role.ANALYST);
+        String file = cli.run("report", "label=Harbour", "--from", "2026-03-06", "--to", "2026-03-06", "--zone", zone)
+                .ok()
+                .lines()
+                .filter(name -> name.endsWith(".csv"))
+                .findFirst()
+                .orElseThrow();
+        return Files.readString(cli.workDir().resolve(file));
+    }
+
+    @Test
+    void anExportOfALabelsTracksHasToday() {
+        String rows = service.cli(Role.ANALYST)
+                .run("export", "label=Harbour", "--per=1d", "--from=2026-03-06", "--to=2026-03-07", "--format=csv")
+                .ok();
+
+        assertThat(rows.lines()).anySatisfy(row -> assertThat(row).contains("2026-03-07T08:59", "t1", ",100,"));
+    }
+
+    @Test
+    void aLocalDaysPlaysHaveItsEvening() throws IOException {
+        assertThat(reportIn("America/Los_Angeles")).contains("play_total,Harbour,,700,");
+    }
+
+    @Test
+    void aReportGivesNoListenersAsPlays() throws IOException {
+        assertThat(reportIn("UTC")).contains("play_total,Harbour,,600,").doesNotContain("play_artist,Bo,,150,");
+    }
+
+    @Test
+    @KnownBug(ids = "A378", shownBy = "two artists with the same audience")
+    void aLookUpHasOneUnit() {
+        var keys = List.of(Map.of("artist", "Ada", "type", "play"), Map.of("artist", "Bo", "type", "play"));
+        List<String> counts = column(
+                "count",
+                service.scopedTo("label=Harbour")
+                        .query(
+                                "/v1/counts",
+                                Map.of("keys", keys, "group_by", List.of("artist"), "minute", "2026-03-06")));
+
+        assertThat(counts.getFirst()).as("two artists with the same audience").isEqualTo(counts.getLast());
+    }
+}
