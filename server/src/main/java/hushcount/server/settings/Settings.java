@@ -73,6 +73,10 @@ public record Settings(
         return new Settings(privacy, lateness, earliness, retentionDays, nodes, watch, store);
     }
 
+    public Settings withStore(@Nullable StoreSettings other) {
+        return new Settings(privacy, lateness, earliness, retentionDays, cellSize, watch, other);
+    }
+
     /** Refuses a budget that protects nobody, unless the cluster runs on a test clock. */
     public void checkFor(boolean testCluster) {
         if (!testCluster && privacy.epsilon() > Parameters.MAX_PRODUCTION_EPSILON) {

@@ -110,7 +110,7 @@ public record ControllerBackup(
         if (!policy.equals(state.policy()) || !next.audit().equals(state.audit())) {
             next = next.with(policy);
         }
-        next = new Revocations(next).add(Revocations.inForce(revokedTokens, tokens), revoked);
+        next = new Revocations(next).addRestored(Revocations.inForce(revokedTokens, tokens), revoked);
         List<Token> merged = mergedTokens(next, spared);
         if (!merged.equals(state.topology().tokens())) {
             next = next.with(state.topology().withTokens(merged));
@@ -183,7 +183,10 @@ public record ControllerBackup(
                 .filter(node -> state.topology().roster().node(node).isEmpty());
         Policy merged = old.withRemoved(
                 Stream.concat(old.removed().stream(), stillGone).distinct().toList());
-        return settingsChanged.isAfter(old.settingsChanged()) ? merged.with(settings, settingsChanged) : merged;
+        // The store may have the only copy of days that the backup's cluster had fetched back.
+        Settings restored =
+                settings.store() == null ? settings.withStore(old.settings().store()) : settings;
+        return settingsChanged.isAfter(old.settingsChanged()) ? merged.with(restored, settingsChanged) : merged;
     }
 
     /**

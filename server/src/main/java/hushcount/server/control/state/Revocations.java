@@ -60,16 +60,27 @@ public final class Revocations {
                 : state.withRevoked(more).with(state.policy().withRevokedTokens(whole));
     }
 
+    /** As {@link #add}, but a working token to which release 4 gave the secret of one of {@code tokens} is left working. */
+    public ControllerState addRestored(List<Token> tokens, Collection<String> fingerprints) {
+        Set<Token> named =
+                tokens.stream().map(token -> shortened(token).setApart()).collect(Collectors.toSet());
+        List<Token> others = state.topology().tokens().stream()
+                .filter(token -> !named.contains(shortened(token).setApart()))
+                .toList();
+        return add(inForce(tokens, others), fingerprints);
+    }
+
     private List<Token> listWith(List<Token> more) {
         List<Token> all = Stream.concat(state.policy().revokedTokens().stream(), more.stream())
                 .distinct()
                 .toList();
         return Json.write(List.of(all, state.topology().tokens())).length <= MOST_LISTED_BYTES
                 ? all
-                : all.stream()
-                        .map(token -> token.granted(Grant.USUAL).forGroup(null))
-                        .distinct()
-                        .toList();
+                : all.stream().map(Revocations::shortened).distinct().toList();
+    }
+
+    private static Token shortened(Token token) {
+        return token.granted(Grant.USUAL).forGroup(null);
     }
 
     private static Set<String> fingerprintsOf(List<Token> tokens) {

@@ -161,6 +161,20 @@ class RevocationsTest {
         assertThat(cluster.state.topology().tokens()).contains(rescoped);
     }
 
+    @Test
+    void aSecretThatRelease4GaveAnotherNameOutlastsAnOlderBackup() {
+        setLevel(4);
+        revoke(create("web", Grant.USUAL));
+        ControllerBackup backup = backUp();
+        List<Token> working = List.of(genesis.tokens().getFirst(), Token.of("player", Role.ANALYST, "web"));
+        cluster.commit(cluster.state.with(cluster.state.topology().withTokens(working)));
+        setLevel(5);
+
+        restore(backup);
+        restore(backup);
+        assertThat(cluster.state.topology().tokens()).isEqualTo(working);
+    }
+
     private static List<Token> tokens(int count, Grant grant) {
         return IntStream.range(0, count)
                 .mapToObj(number -> token("many" + number, grant))

@@ -9,12 +9,14 @@ import hushcount.server.control.PaperCluster;
 import hushcount.server.control.release.Agreement;
 import hushcount.server.control.release.Calendar;
 import hushcount.server.control.state.ControllerState;
+import hushcount.server.identity.Genesis;
 import hushcount.server.settings.SettingsToml;
 import hushcount.server.view.Day;
 import hushcount.server.view.Level;
 import hushcount.server.view.Progress;
 import hushcount.server.view.StoreWriter;
 import hushcount.server.view.View;
+import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
@@ -78,6 +80,27 @@ class StoreOrdersTest {
         cluster.report((_, _) -> List.of());
         apply("");
         assertThat(cluster.state.schedule().store()).isNull();
+    }
+
+    @Test
+    void restoredSettingsThatNameNoStoreKeepThePresentOne() {
+        publish(60);
+        cluster.commit(
+                orders().offload(new Protocol.Offload(cluster.state.schedule().version(), Set.of(DAY)))
+                        .next());
+        ControllerState copy = cluster.state;
+        Instant later = PaperCluster.START.plusSeconds(3660);
+        Genesis genesis = Genesis.create(
+                copy.topology().roster().nodes(),
+                copy.policy().settings(),
+                copy.topology().tokens(),
+                PaperCluster.START.toEpochMilli());
+        ControllerState storeless = copy.with(copy.policy().with(SettingsToml.parse("privacy.epsilon = 3"), later));
+
+        ControllerState restored = ControllerBackup.of(storeless, genesis, later.toEpochMilli())
+                .restoreInto(copy, later.toEpochMilli(), null);
+        assertThat(restored.policy().settings())
+                .isEqualTo(SettingsToml.parse(STORE + "store.local_days = 1\nprivacy.epsilon = 3"));
     }
 
     @Test

@@ -1,0 +1,13 @@
+# L420: after a rollback to before the store's removal, `recover` dropped the store
+
+**Found by** a model that tested recoveries, and had not written them. 4.0.0 passes the same steps.
+
+**How it showed.** A day that only the store held was given up, and gave 503.
+
+**Cause.** Since S349, a removed store holds the settings that removed it. A restore took them unguarded.
+
+**Fix.** Restored settings that name no store keep the present one. Only `config apply`, which checks the days, removes a store.
+
+**Cost.** After such a recovery the cluster writes to that store until the operator removes it again. Restored settings that name another store are still taken unchecked.
+
+**Test.** `StoreOrdersTest.restoredSettingsThatNameNoStoreKeepThePresentOne`.
