@@ -91,16 +91,17 @@ final class CsvHeader {
                                 .count();
     }
 
-    /** Whether a line is a row of at least so many cells, whose last one runs into the first name of a header unlike this one. */
-    boolean isOtherHeaderAfterRow(String line, int rowCells, EventLayout layout) {
-        List<String> rest = splitAtAnySeparator(line).stream()
-                .skip(rowCells)
-                .map(CsvHeader::folded)
-                .toList();
-        List<String> own = names.stream().skip(1).map(CsvHeader::folded).toList();
-        return namedSources(rest, layout) >= Math.max(2, layout.sources().size() - 1)
-                && !rest.subList(Math.max(0, rest.size() - own.size()), rest.size())
-                        .equals(own);
+    static boolean namesAllButOne(List<String> cells, EventLayout layout) {
+        return namedSources(cells, layout) >= Math.max(2, layout.sources().size() - 1);
+    }
+
+    /** In any spelling, and with or without a last separator. */
+    static boolean endsIn(String line, String header) {
+        return plain(line).endsWith(plain(header));
+    }
+
+    private static String plain(String line) {
+        return ANY_SEPARATOR.splitAsStream(folded(line)).collect(Collectors.joining(","));
     }
 
     boolean isRead(int column) {

@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,12 +42,7 @@ final class CsvReader implements EventReader {
     private byte[] headerText = {};
     private int separator = ',';
     private int headerCells;
-    /** The cells that a row may have, with the empty ones at its end; 0 until the first row. */
-    private int width;
-
-    private boolean isWidthOfSeveralRows;
-    private long rowsOfWidth;
-    private long narrowerRows;
+    private UsualWidth width = new UsualWidth();
 
     private long line = 1;
     private boolean rowInUse;
@@ -79,7 +75,7 @@ final class CsvReader implements EventReader {
             header = new CsvHeader(names, layout, line, mayLackFields);
             headerText = Arrays.copyOfRange(input.bytes(), input.start(), input.start() + row.length());
             headerCells = row.cells();
-            setWidth(0);
+            width = new UsualWidth();
             row.learnPadding();
         }
     }
@@ -143,7 +139,7 @@ final class CsvReader implements EventReader {
     @Override
     public RecordParser recordParser() {
         byte[] above = headerText;
-        int usualWidth = width;
+        int usualWidth = width.cells();
         return (record, other) -> {
             ByteArrayOutputStream file = new ByteArrayOutputStream();
             file.writeBytes(above);
@@ -151,7 +147,7 @@ final class CsvReader implements EventReader {
             file.writeBytes(record);
             CsvReader reader =
                     new CsvReader(Input.of(new ByteArrayInputStream(file.toByteArray()), Arrivals.CERTAIN), other);
-            reader.width = usualWidth;
+            reader.width.begin(List.of(usualWidth));
             ParsedEvent again = reader.next();
             if (again == null) {
                 throw new BadInputException("the row reads like a header");
@@ -178,14 +174,12 @@ final class CsvReader implements EventReader {
             if (fault == null && row.filledCells() == 0) {
                 continue;
             }
-            if (fault == null && row.width() >= headerCells) {
-                learnWidth();
+            if (fault == null && width.cells() != headerCells) {
+                learnWidth(header);
             }
             fault = fault != null ? fault : shapeFault(header);
             readRow(header, fault);
-            if (fault != null
-                    && line > lastDoubtfulLine
-                    && header.isOtherHeaderAfterRow(row.text(), cellsOfLeadingRow(header), layout)) {
+            if (fault != null && line > lastDoubtfulLine && endsInOtherHeader(header)) {
                 throw new BadInputException(
                         "line " + line + " holds a row and then another header; of files that are joined,"
                                 + " each must end with a line end");
@@ -199,11 +193,18 @@ final class CsvReader implements EventReader {
         }
     }
 
-    /** A time shows that the line starts with a row, which may be cut off anywhere after it. */
-    private int cellsOfLeadingRow(CsvHeader columns) {
-        return !layout.listsKeys() && hasTime(columns, splitIgnoringQuotes(row.text()))
-                ? columns.columnOf(layout.timeSource()) + 1
-                : headerCells;
+    /** Whether the line is a row, perhaps cut off after its time, whose last cell runs into a header unlike the present one. */
+    private boolean endsInOtherHeader(CsvHeader columns) {
+        List<String> cells = CsvHeader.splitAtAnySeparator(row.text().replace("\"", ""));
+        int rowCells = layout.listsKeys()
+                ? headerCells
+                : IntStream.range(columns.columnOf(layout.timeSource()), cells.size())
+                        .filter(cell -> isTime(cells.get(cell)))
+                        .map(cell -> cell + 1)
+                        .findFirst()
+                        .orElse(headerCells);
+        return CsvHeader.namesAllButOne(cells.stream().skip(rowCells).toList(), layout)
+                && !CsvHeader.endsIn(row.text(), new String(headerText, UTF_8));
     }
 
     /** Users choose what a cell holds, so nothing inside one, and no row with a time, may pass for a header. */
@@ -237,46 +238,41 @@ final class CsvReader implements EventReader {
         return layout.timeFormat().accepts(cell.strip().getBytes(UTF_8));
     }
 
-    /**
-     * Some programs end every row with a separator, but not the header. One row alone proves no such habit.
-     * A narrower row ends it at first, and later only as many of them as have shown it.
-     */
-    private void learnWidth() throws IOException {
-        isWidthOfSeveralRows = width > 0;
-        if (width == 0) {
-            setWidth(leastWidthAhead());
-        } else if (row.width() < width) {
-            narrowerRows++;
-            if (rowsOfWidth < ROWS_THAT_SHOW_THE_WIDTH || narrowerRows >= rowsOfWidth) {
-                setWidth(row.width());
+    private void learnWidth(CsvHeader columns) throws IOException {
+        if (width.isKnown()) {
+            if (showsWidth(columns)) {
+                width.see(row.width());
             }
+            return;
         }
-        rowsOfWidth += row.width() == width ? 1 : 0;
-    }
-
-    private void setWidth(int cells) {
-        width = cells;
-        rowsOfWidth = 0;
-        narrowerRows = 0;
-    }
-
-    private int leastWidthAhead() throws IOException {
-        int least = row.width();
-        for (int rows = 1; rows < ROWS_THAT_SHOW_THE_WIDTH && least > headerCells; rows++) {
-            int next = row.length() + 1;
-            while (input.comesSoon(next) && (input.at(next) == '\n' || input.at(next) == '\r')) {
-                next++;
+        List<Integer> widths = new ArrayList<>();
+        boolean isWide = row.width() > headerCells;
+        int rows = 0;
+        do {
+            if (showsWidth(columns)) {
+                widths.add(row.width());
             }
-            if (!input.comesSoon(next) || input.at(next) < 0 || row.scan(next, separator, headerCells) != null) {
-                break;
-            }
-            if (row.width() >= headerCells && row.filledCells() > 0) {
-                least = Math.min(least, row.width());
-                isWidthOfSeveralRows = true;
-            }
-        }
+        } while (++rows < UsualWidth.FIRST_ROWS && isWide && !widths.contains(headerCells) && scanAhead());
+        width.begin(widths);
         row.scan(0, separator, headerCells);
-        return least;
+    }
+
+    private boolean scanAhead() throws IOException {
+        int next = row.length() + 1;
+        while (input.comesSoon(next) && (input.at(next) == '\n' || input.at(next) == '\r')) {
+            next++;
+        }
+        return input.comesSoon(next) && input.at(next) >= 0 && row.scan(next, separator, headerCells) == null;
+    }
+
+    /** A row says nothing about the others if it seems to have split a cell, as in Hello, World, or to have lost one. */
+    private boolean showsWidth(CsvHeader columns) {
+        if (row.width() != headerCells) {
+            return row.width() > headerCells && row.filledCells() > 0 && !row.hasCellAfterSpace();
+        }
+        return row.filledCells() == headerCells
+                || (!columns.mustBeFilled(row.filledCells(), layout)
+                        && (layout.listsKeys() || hasTime(columns, namesIn(row))));
     }
 
     private @Nullable String shapeFault(CsvHeader columns) {
@@ -290,8 +286,8 @@ final class CsvReader implements EventReader {
             return doubt;
         }
         // Moved columns end in empty cells only if the last column may be empty.
-        boolean mayEndInSeparator = isWidthOfSeveralRows || columns.mustBeFilled(columns.namedColumns() - 1, layout);
-        boolean tooWide = row.width() > (mayEndInSeparator ? Math.max(width, headerCells) : headerCells);
+        boolean mayEndInSeparator = width.isOfSeveralRows() || columns.mustBeFilled(columns.namedColumns() - 1, layout);
+        boolean tooWide = row.width() > (mayEndInSeparator ? Math.max(width.cells(), headerCells) : headerCells);
         if (row.cells() < columns.namedColumns() || tooWide) {
             return "the row has %d cells, and the header %d%s"
                     .formatted(

@@ -187,16 +187,25 @@ final class CsvRow {
 
     /** Whether a space follows each separator, and the header has none, so that it would be part of the values. */
     boolean isSpacedUnlikeHeader() {
-        boolean unlike = false;
         for (int cell = 1; cell < filledCells; cell++) {
-            boolean empty = starts[cell] == ends[cell];
-            boolean keepsSpace = !empty && !quoted[cell] && input.bytes()[input.start() + starts[cell]] == ' ';
-            if (!empty && !keepsSpace) {
+            if (starts[cell] < ends[cell] && !keepsSpace(cell)) {
                 return false;
             }
-            unlike |= keepsSpace;
         }
-        return unlike;
+        return hasCellAfterSpace();
+    }
+
+    boolean hasCellAfterSpace() {
+        for (int cell = 1; cell < filledCells; cell++) {
+            if (keepsSpace(cell)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean keepsSpace(int cell) {
+        return starts[cell] < ends[cell] && !quoted[cell] && input.bytes()[input.start() + starts[cell]] == ' ';
     }
 
     int lines() {

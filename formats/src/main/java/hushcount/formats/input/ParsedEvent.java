@@ -52,6 +52,7 @@ public final class ParsedEvent {
     private boolean skipped;
     private boolean fromAnswer;
     private boolean lacksField;
+    private boolean isBeyondFallbacks;
     private int missingSource;
     private long line;
     private long timeMillis;
@@ -132,6 +133,7 @@ public final class ParsedEvent {
         problem = null;
         skipped = false;
         fromAnswer = false;
+        isBeyondFallbacks = false;
         lacksField = false;
         missingSource = EventLayout.UNREAD;
         rawFrom = rawTo = 0;
@@ -193,9 +195,10 @@ public final class ParsedEvent {
         values[source].length = NULL;
     }
 
-    /** Whether the record is skipped, or is an event, whatever its fallbacks hold. */
+    /** Whether the record is skipped, invalid or an event whatever its fallbacks hold. */
     public boolean needsNoFallback() {
         return skipped
+                || isBeyondFallbacks
                 || (problem == null
                         && IntStream.range(0, chosen.length)
                                 .allMatch(part ->
@@ -265,11 +268,17 @@ public final class ParsedEvent {
         missingSource = problem == null && length == MISSING ? first : missingSource;
         String absence =
                 length == MISSING ? "is missing" : length == NULL || values[first].spellsNull ? "is null" : "is empty";
-        fail(first, Objects.requireNonNullElse(values[first].fault, absence));
+        isBeyondFallbacks |= !hasFallback;
+        blame(first, Objects.requireNonNullElse(values[first].fault, absence));
         return first;
     }
 
     private void fail(int source, String reason) {
+        isBeyondFallbacks = true;
+        blame(source, reason);
+    }
+
+    private void blame(int source, String reason) {
         if (problem == null) {
             overrule('"' + layout.sources().get(source) + "\" " + reason);
         }

@@ -87,7 +87,6 @@ class CsvDumpsTest {
     }
 
     @Test
-    @KnownBug(ids = "L390", shownBy = "the sound rows")
     void norDoesAShortRowAmongTheFirst() throws IOException {
         String rows = "e,u,@,a,US,\n".repeat(10);
 
@@ -95,6 +94,50 @@ class CsvDumpsTest {
                 .filteredOn("a"::equals)
                 .as("the sound rows")
                 .hasSize(20);
+    }
+
+    @Test
+    void norOneThatComesFirstOrBesideAnUnreadLastColumn() throws IOException {
+        assertThat(tracks(PLAIN, HEADER + "e,u,@,US,\n" + "e,u,@,a,US,\n".repeat(2)))
+                .containsExactly("invalid", "a", "a");
+        String header = "event_id,user,time,track,region,playlist\n";
+        assertThat(tracks(PLAIN, header + "e,@,b,US,p,\n" + "e,u,@,a,US,p,\n".repeat(2)))
+                .containsExactly("invalid", "a", "a");
+    }
+
+    @Test
+    void titlesThatWereSplitBeforeASpaceProveNoHabit() throws IOException {
+        String header = "event_id,user,time,track,region,playlist\n";
+        assertThat(tracks(PLAIN, header + "e,u,@,Hello, World,US,\n".repeat(40)))
+                .containsOnly("invalid");
+        assertThat(tracks(
+                        PLAIN,
+                        header + "e,u,@,a,US, my mix,\n" + "e,u,@,a,US,p,\n".repeat(2) + "e,u,@,a,US, my mix,\n"))
+                .containsOnly("a");
+    }
+
+    @Test
+    @KnownBug(ids = "A326", shownBy = "rows that are all split alike")
+    void norDoThoseWithoutASpace() throws IOException {
+        assertThat(tracks(PLAIN, "event_id,user,time,track,region,playlist\n" + "e,u,@,10,000 Days,US,\n".repeat(2)))
+                .as("rows that are all split alike")
+                .containsOnly("invalid");
+    }
+
+    @Test
+    void aQuotedCommaHidesNoHeaderAfterItsRow() {
+        String first = "event_id,note,time,user,track,region\ne,\"Hello, World\",@,u";
+        assertThatIOException()
+                .isThrownBy(() -> tracks(PLAIN, first + "event_id,note,time,user,region,track\ne,n,@,u,US,b"))
+                .withMessageContaining("another header");
+    }
+
+    @Test
+    void theSameHeaderAfterARowCostsOnlyThatRow() throws IOException {
+        for (String end : List.of(",", ",\"a;b\"")) {
+            String file = HEADER.strip() + end + "\ne,u,@,a,US,";
+            assertThat(tracks(PLAIN, file + "\ne,u,@,c" + file)).containsExactly("a", "invalid", "a");
+        }
     }
 
     @Test

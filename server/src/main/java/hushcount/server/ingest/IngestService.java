@@ -235,7 +235,8 @@ public final class IngestService implements AutoCloseable {
             return verdicts;
         } catch (IngestException | ExecutionException e) {
             LOG.error("The engine that forwards events has failed, and will be replaced", e);
-            throw new Refusal(503, "This node could not forward the events. Send them again.");
+            // Some may have been counted, so each gets "retry".
+            return new Verdicts(buffer.size());
         }
     }
 

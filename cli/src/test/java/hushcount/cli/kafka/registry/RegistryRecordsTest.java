@@ -367,6 +367,8 @@ class RegistryRecordsTest {
 
         assertThat(read(schema, play.concat(field(3, "US")), layout)).isEqualTo("US");
         assertThat(read(schema, withHome.concat(field(3, "US")), layout)).isEqualTo("US");
+        ByteString noUser = FIRST_TYPE.concat(field(3, "US")).concat(field(4, field(1, "DE")));
+        assertThat(read(schema, noUser, layout)).contains("\"user\" is");
         assertThat(read(schema, play, "home.code")).contains("is missing");
         assertThatIOException()
                 .isThrownBy(() -> read(schema, withHome, layout))
