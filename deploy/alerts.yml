@@ -89,7 +89,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} is short of memory, and its copies have not found room elsewhere."
-          remedy: Add nodes. A shard refuses events once two of its nodes are full.
+          remedy: Add nodes. A shard refuses events once all its nodes are full.
       - alert: ProducersTurnedAway
         expr: rate(hushcount_ledger_batches_total{outcome="busy"}[5m]) > 0
         for: 10m

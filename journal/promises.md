@@ -29,7 +29,7 @@ A test was matched to a promise by the manual or by its methods' names, and was 
 |---|---|
 | Each event gets one verdict, in order. A bad event spoils no other, and a refused request counts nothing. | Record, `IngestTest` |
 | A resend is a duplicate of the same minute until the day's end plus the lateness, and the first payload stands. | Record, Runs |
-| A refusal has a cause, and is final for its request. Under self-set caps it lasts the day. | Record, Runs, `LateTryTest` |
+| A refusal has a cause, and is final for its request. Under self-set caps it lasts the day, unless it came ahead of its minute and the caps then rose. | Record, Runs, `LateTryTest` |
 | Short fingerprints only overstate, and refuse at most about 0.03% of what fits. | Runs, `SlotModelTest`. The record allows 1%. |
 | `retry` comes within 8 s, and a stuck shard holds up no other. | `DispatcherTest`. The record reports a miss without failing. |
 | The Java client retries until there is a verdict, keeps within its memory, and runs on Java 17. | Record, Runs, `HushcountClientTest`, `JavaExampleIT` |
@@ -107,7 +107,7 @@ A test was matched to a promise by the manual or by its methods' names, and was 
 | Lasting defects of one disk or link stop neither verdicts nor releases. | `OrdealsIT` |
 | A full disk or full memory gives `retry`, and heals. | `FullDiskIT`, `FullNodesTest`, `HeapShrinkingIT`. **Unchecked:** no test runs a node against the kernel's limit on its memory. |
 | Leads go where their listeners fit. Where they fit nowhere, verdicts wait and stay right. | Runs, `LeadsWithinMemoryTest`, `LeadPlannerTest` |
-| A backlog slows the intake before it delays a failover or a release. | `BacklogsTest`, `PeerCapacityTest` |
+| A backlog slows the intake before it delays a failover or a release. | `BacklogsTest`, `PeerCapacityTest`, `SlowFollowersTest` |
 | A silent zone is not rebuilt for 30 minutes, nor a node under maintenance at all. | `OutageTest`, `MaintenanceTest` |
 | Without the controller, published minutes can be read for a minute. | `ReadsWithoutControllerIT` |
 | The controller logs no change that breaks one of its invariants. | `InvariantsTest` |

@@ -442,7 +442,10 @@ public final class LedgerService implements AutoCloseable {
     private void measure() {
         processor.sample();
         backlogs.measure();
-        copies.values().forEach(copy -> copy.followers.observe(copy.replica.followerLags()));
+        for (Copy copy : copies.values()) {
+            copy.followers.observe(copy.replica.followerLags());
+            copy.followers.pacers().forEach(fitness::noteLaggard);
+        }
         if (backlogs.checkpointsPressure() > 1) {
             fitness.strained();
         }

@@ -39,6 +39,11 @@ public record Tuning(Duration electionTimeout, long leastLogBytes, Duration catc
         return electionTimeout.dividedBy(4);
     }
 
+    /** A round trip that needs no disk takes longer only on a congested link, or if a node stalls. */
+    public Duration promptAnswer() {
+        return electionTimeout.dividedBy(2);
+    }
+
     /** For what waits on a disk: an append, a vote, or a newcomer's restore. */
     public Duration patience() {
         return electionTimeout.multipliedBy(12);

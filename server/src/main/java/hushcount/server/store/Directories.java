@@ -45,8 +45,17 @@ public final class Directories {
             create(parentOf(directory));
             Files.createDirectories(directory);
             syncParentOf(directory);
+        } else if (mayBeUnsynced(directory)) {
+            syncParentOf(directory);
         }
         return directory;
+    }
+
+    /** Its maker may have been killed before the sync, or may still wait for it. Nothing is put inside until then. */
+    private static boolean mayBeUnsynced(Path directory) throws IOException {
+        try (Stream<Path> entries = Files.list(directory)) {
+            return entries.findAny().isEmpty() && Files.isWritable(parentOf(directory));
+        }
     }
 
     /** Renames a file or directory in one step, durably. Its content must be synced already. */

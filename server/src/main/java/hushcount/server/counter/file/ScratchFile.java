@@ -23,11 +23,14 @@ public final class ScratchFile implements AutoCloseable {
     private final Arena arena;
     private final MemorySegment memory;
 
-    /** Zeros are written first, so that a full disk is an exception here and not a fault at some later store. */
+    /**
+     * Zeros are written first, so that a full disk is an exception here. Btrfs needs new room for each change all the same, and a store
+     * that finds none throws {@link InternalError}.
+     */
     @SuppressWarnings("MustBeClosedChecker") // This owns the arena.
     ScratchFile(Path directory, long bytes) {
         try (FileChannel file = FileChannel.open(
-                Files.createTempFile(Directories.create(directory), "scratch-", ""), READ, WRITE, DELETE_ON_CLOSE)) {
+                Files.createTempFile(Files.createDirectories(directory), "scratch-", ""), READ, WRITE, DELETE_ON_CLOSE)) {
             ByteBuffer zeros = ByteBuffer.allocate(PIECE_BYTES);
             for (long at = 0; at < bytes; ) {
                 at += file.write(zeros.clear(), at);

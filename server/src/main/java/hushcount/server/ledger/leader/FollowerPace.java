@@ -86,6 +86,11 @@ final class FollowerPace {
         renewCredit(seconds - before.seconds());
     }
 
+    /** A slow node falls silent for seconds at a time, and measuring it anew would let the full load in meanwhile. */
+    boolean outlastsSilenceAt(double seconds) {
+        return seconds - last.seconds() <= STALL_SECONDS;
+    }
+
     boolean admits(int batchBytes) {
         return !setsPace || creditBytes > 0 || logBytesOf(batchBytes) <= smallChangeBytes;
     }
@@ -101,6 +106,10 @@ final class FollowerPace {
     /** Whether it slows the shard, or would make a failover wait. */
     boolean lags() {
         return setsPace || needsOver(CATCH_UP_SECONDS);
+    }
+
+    boolean setsPace() {
+        return setsPace;
     }
 
     long behindBytes() {

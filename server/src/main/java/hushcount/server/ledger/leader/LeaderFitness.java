@@ -1,5 +1,7 @@
 package hushcount.server.ledger.leader;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
 import hushcount.env.Clock;
 import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
@@ -71,6 +73,7 @@ public final class LeaderFitness {
     private final Heirs heirs;
     private final LeadRoom room;
     private final Supplier<LeadLoad> load;
+    private final Map<String, Long> laggards = new ConcurrentHashMap<>();
     private final AtomicInteger turns = new AtomicInteger();
     private volatile Promise promised = new Promise(0, 0, 0);
     private volatile Promise returned = new Promise(0, 0, 0);
@@ -133,6 +136,11 @@ public final class LeaderFitness {
         strainedNanos = clock.nanoTime();
     }
 
+    /** Once a majority needs such a follower it seems to keep up, and its leader seems slow. It would lead worse. */
+    public void noteLaggard(String node) {
+        laggards.put(node, clock.nanoTime());
+    }
+
     /** Whether this node has lately been prompt for all the shards that it leads. */
     public boolean isAtEase() {
         return clock.nanoTime() - strainedNanos >= AT_EASE.toNanos();
@@ -160,6 +168,10 @@ public final class LeaderFitness {
 
     /** Whether that node has applied nearly up to that entry, and would serve the shard better. Never fails. */
     CompletableFuture<Boolean> canRelieve(String node, LedgerShard shard, long lastIndex) {
+        Long laggedNanos = laggards.get(node);
+        if (laggedNanos != null && clock.nanoTime() - laggedNanos < FULL_REST.toNanos()) {
+            return CompletableFuture.completedFuture(false);
+        }
         return ask(
                 node,
                 shard.id(),

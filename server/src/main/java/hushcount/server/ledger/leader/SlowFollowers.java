@@ -1,5 +1,8 @@
 package hushcount.server.ledger.leader;
 
+import java.util.Objects;
+import java.util.stream.Stream;
+import java.util.Set;
 import hushcount.env.Clock;
 import hushcount.server.raft.FollowerLag;
 import java.util.HashMap;
@@ -16,6 +19,9 @@ public final class SlowFollowers {
     private final Map<String, FollowerPace> paces = new HashMap<>();
     private final Map<String, Double> lagsSince = new TreeMap<>();
 
+    /** A silent follower may be dead, so it slows nobody. */
+    private Set<String> answering = Set.of();
+
     public SlowFollowers(Clock clock) {
         this.clock = clock;
         beganNanos = clock.nanoTime();
@@ -24,7 +30,8 @@ public final class SlowFollowers {
     /** To be called about twice a second, with no followers while the copy does not lead. */
     public synchronized void observe(Map<String, FollowerLag> lags) {
         double now = seconds();
-        paces.keySet().retainAll(lags.keySet());
+        answering = Set.copyOf(lags.keySet());
+        paces.values().removeIf(pace -> lags.isEmpty() || !pace.outlastsSilenceAt(now));
         lagsSince.keySet().retainAll(lags.keySet());
         lags.forEach((node, lag) -> {
             FollowerPace pace = paces.computeIfAbsent(node, _ -> new FollowerPace(now, lag));
@@ -39,9 +46,9 @@ public final class SlowFollowers {
 
     /** Charges for the batch if it may be taken. */
     public synchronized boolean admit(int batchBytes) {
-        boolean admitted = paces.values().stream().allMatch(pace -> pace.admits(batchBytes));
+        boolean admitted = ofAnswering().allMatch(pace -> pace.admits(batchBytes));
         if (admitted) {
-            paces.values().forEach(pace -> pace.charge(batchBytes));
+            ofAnswering().forEach(pace -> pace.charge(batchBytes));
         }
         return admitted;
     }
@@ -54,12 +61,21 @@ public final class SlowFollowers {
                 .toList();
     }
 
+    /** Those laggards that are too slow for the load, and not merely catching up. */
+    public synchronized List<String> pacers() {
+        return laggards().stream().filter(node -> Objects.requireNonNull(paces.get(node)).setsPace()).toList();
+    }
+
     /** Of the follower that is furthest behind. */
     public synchronized long mostBehindBytes() {
-        return paces.values().stream()
+        return ofAnswering()
                 .mapToLong(FollowerPace::behindBytes)
                 .max()
                 .orElse(0);
+    }
+
+    private Stream<FollowerPace> ofAnswering() {
+        return answering.stream().map(paces::get);
     }
 
     private double seconds() {

@@ -46,6 +46,11 @@ public final class Voters {
         /** Whether that node answers at all, if only to say that its replica is not running. Never fails. */
         CompletableFuture<Boolean> reaches(String node);
 
+        /** Whether that member's log keeps growing under this leader. Behind a congested link it misses roll calls, but is no less a copy. */
+        default boolean takesEntries(String node) {
+            return false;
+        }
+
         /** Has the replica on that node run {@link #shrinkNow}. */
         void askToShrink(String leader);
     }
@@ -211,7 +216,7 @@ public final class Voters {
         return CompletableFuture.allOf(silent.entrySet().stream()
                         .filter(silence -> silence.getValue().compareTo(tuning.longSilence()) >= 0)
                         .map(silence -> local.reaches(silence.getKey()).thenAccept(reached -> {
-                            if (!reached || silence.getValue().compareTo(tuning.longMending()) >= 0) {
+                            if (reached ? silence.getValue().compareTo(tuning.longMending()) >= 0 : !local.takesEntries(silence.getKey())) {
                                 found.add(silence.getKey());
                             }
                         }))

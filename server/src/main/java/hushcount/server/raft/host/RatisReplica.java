@@ -379,6 +379,11 @@ final class RatisReplica implements Replica {
         }
 
         @Override
+        public boolean takesEntries(String node) {
+            return supervisor.run().filter(run -> run.takesEntries(node)).isPresent();
+        }
+
+        @Override
         public void askToShrink(String leader) {
             parts.link().askToShrink(leader);
         }

@@ -172,6 +172,7 @@ final class Supervisor {
                 try {
                     testifier.offerIfUnheard(view.members());
                     step();
+                    run().ifPresent(RatisRun::resignIfFarFromAll);
                     boolean passesOnLead = run().filter(RatisRun::passOnLead).isPresent();
                     pause = tuning.electionTimeout().dividedBy(parts.gate().isOpen() && !passesOnLead ? 2 : 8);
                     // A short run proves nothing. A replica that fails as soon as it leads would win every election,

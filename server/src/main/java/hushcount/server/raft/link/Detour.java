@@ -13,9 +13,15 @@ import java.util.concurrent.CompletableFuture;
 /**
  * Asks for replicas' standings and folds' votes by way of another node, and so round a cut link. That node keeps nothing, so each answer is
  * taken after its question was sent, as a direct one is.
+ *
+ * @param timeToRelay is allowed beyond a call's time-out, which then holds only for the way on from the relay
  */
-public record Detour(Peers direct, String relay) implements Peers {
+public record Detour(Peers direct, String relay, Duration timeToRelay) implements Peers {
     private static final Set<Integer> QUESTIONS = Set.of(PeerMethod.RAFT_STANDING, PeerMethod.RAFT_FOLD);
+
+    public Detour(Peers direct, String relay) {
+        this(direct, relay, Duration.ZERO);
+    }
 
     /** Has this node pass on the others' questions. */
     public static void serve(Peers peers, Tuning tuning) {
@@ -49,7 +55,7 @@ public record Detour(Peers direct, String relay) implements Peers {
                 .writeString(node)
                 .writeBytes(request)
                 .toByteArray();
-        return direct.call(lane, relay, PeerMethod.RAFT_DETOUR, wrapped, timeout);
+        return direct.call(lane, relay, PeerMethod.RAFT_DETOUR, wrapped, timeout.plus(timeToRelay));
     }
 
     @Override

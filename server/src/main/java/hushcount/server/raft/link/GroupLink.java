@@ -66,6 +66,13 @@ public record GroupLink(Peers peers, long groupId, Tuning tuning) {
         return new GroupLink(new Detour(peers, relay), groupId, tuning);
     }
 
+    /** Whether one member gets a prompt answer from another, however slow the way from here is. Never fails. */
+    public CompletableFuture<Boolean> areNear(String one, String other) {
+        return new GroupLink(new Detour(peers, one, tuning.patience()), groupId, tuning)
+                .standing(other, 0, tuning.promptAnswer())
+                .thenApply(Optional::isPresent);
+    }
+
     public RaftGroupId ratisId() {
         return RaftGroupId.valueOf(new UUID(1, groupId));
     }
@@ -91,11 +98,11 @@ public record GroupLink(Peers peers, long groupId, Tuning tuning) {
     }
 
     /** Sends entries from where they lie. */
-    public CompletableFuture<AppendEntriesReplyProto> append(String node, AppendEntriesRequestProto request) {
+    public CompletableFuture<AppendEntriesReplyProto> append(String node, AppendEntriesRequestProto request, Duration timeout) {
         var payload = new Payload.Builder();
         payload.out().writeRaw(withNumber(0), 0, HEADER_BYTES);
         EntryBytes.share(request, payload);
-        return peers.call(Peers.Lane.REPLICATION, node, Method.APPEND.number, payload.build(), tuning.patience())
+        return peers.call(Peers.Lane.REPLICATION, node, Method.APPEND.number, payload.build(), timeout)
                 .thenApply(reply -> parse(AppendEntriesReplyProto.parser(), reply, 0));
     }
 

@@ -1,5 +1,6 @@
 package hushcount.server.raft.run;
 
+import java.time.Duration;
 import hushcount.server.raft.Health;
 import hushcount.server.raft.Replica;
 import hushcount.server.raft.link.GroupLink;
@@ -37,14 +38,13 @@ import org.slf4j.LoggerFactory;
  */
 final class Appender extends LogAppenderBase {
     private static final Logger LOGGER = LoggerFactory.getLogger(Appender.class);
-    private static final int MOST_BATCH_BYTES = 1 << 20;
-    private static final int LEAST_BATCH_BYTES = 64 << 10;
 
     private final ReplicaParts parts;
     private final Health health;
     private final MemberChange change;
     private final Followers followers;
     private final Stalls stalls;
+    private final BatchLimits batches;
     private final String node;
     private final long term;
     private final long heartbeatNanos;
@@ -72,7 +72,6 @@ final class Appender extends LogAppenderBase {
     /** After a failure, batches wait for an answered heartbeat, so that a dead follower costs next to nothing. */
     private boolean awaitingHeartbeat;
 
-    private volatile int batchBytes = MOST_BATCH_BYTES;
     private long lastSynced;
     private long diskKeptUpNanos = System.nanoTime();
 
@@ -99,6 +98,7 @@ final class Appender extends LogAppenderBase {
         this.change = change;
         this.followers = followers;
         this.stalls = stalls;
+        this.batches = new BatchLimits(parts.link().tuning());
         this.node = follower.getId().toString();
         this.route = parts.link().route(parts.link().self(), node);
         this.term = server.getInfo().getCurrentTerm();
@@ -297,7 +297,7 @@ final class Appender extends LogAppenderBase {
     /** A batch's worth of entries from an index on, up to the first that the source lacks. */
     private <E extends Exception> List<LogEntryProto> gather(long next, long end, EntrySource<E> source) throws E {
         List<LogEntryProto> entries = new ArrayList<>();
-        for (long bytes = 0; next + entries.size() < end && bytes < batchBytes; ) {
+        for (long bytes = 0; next + entries.size() < end && bytes < batches.bytes(); ) {
             LogEntryProto entry = source.entryAt(next + entries.size());
             if (entry == null) {
                 break;
@@ -351,7 +351,7 @@ final class Appender extends LogAppenderBase {
         }
         long now = System.nanoTime();
         if (method == GroupLink.Method.APPEND) {
-            return new Call(lastIndex, now, parts.link().append(node, request.build()));
+            return new Call(lastIndex, now, parts.link().append(node, request.build(), batches.timeout()));
         }
         var reply = parts.link().call(method, node, request.build(), AppendEntriesReplyProto.parser());
         stalls.time(node, reply);
@@ -360,7 +360,7 @@ final class Appender extends LogAppenderBase {
 
     private void batchAnswered(Call call) {
         batchUnderWay = false;
-        fitBatchesTo(call);
+        batches.fitTo(Duration.ofNanos(System.nanoTime() - call.sentNanos()));
         AppendEntriesReplyProto reply = fromFollower(call);
         if (reply == null) {
             awaitingHeartbeat = true;
@@ -368,6 +368,7 @@ final class Appender extends LogAppenderBase {
             getFollower().updateMatchIndex(call.lastIndex());
             getFollower().updateNextIndex(call.lastIndex() + 1);
             noteProgress(reply);
+            followers.roundTrips.answered(node, term, call.sentNanos(), /* neededDisk= */ true);
             getLeaderState().onFollowerSuccessAppendEntries(getFollower());
             // A busy group's next entry is often a moment late, and a heartbeat before it would double the messages.
             nextHeartbeatNanos = Math.max(nextHeartbeatNanos, call.sentNanos() + heartbeatNanos * 5 / 4);
@@ -379,18 +380,9 @@ final class Appender extends LogAppenderBase {
         }
     }
 
-    /** On a slow link, full batches would outlast their time-out, and be sent again and again. */
-    private void fitBatchesTo(Call last) {
-        long tookNanos = System.nanoTime() - last.sentNanos();
-        if (tookNanos < answerNanos) {
-            batchBytes = Math.min(2 * batchBytes, MOST_BATCH_BYTES);
-        } else if (tookNanos > 2 * answerNanos) {
-            batchBytes = Math.clamp(batchBytes * answerNanos / tookNanos, LEAST_BATCH_BYTES, MOST_BATCH_BYTES);
-        }
-    }
-
     private void noteProgress(AppendEntriesReplyProto reply) {
-        followers.hear(node, term, getFollower().getMatchIndex(), reply.getFollowerCommit());
+        long match = getFollower().getMatchIndex();
+        followers.hear(node, term, match, reply.getFollowerCommit(), match >= getRaftLog().getNextIndex() - 1);
     }
 
     private void heartbeatAnswered(Call call) {
@@ -405,6 +397,7 @@ final class Appender extends LogAppenderBase {
             return;
         }
         awaitingHeartbeat = false;
+        followers.roundTrips.answered(node, term, call.sentNanos(), /* neededDisk= */ false);
         noteProgress(reply);
         boolean current = !batchUnderWay && call.lastIndex() == getFollower().getMatchIndex();
         if (current && reply.getResult() == AppendEntriesReplyProto.AppendResult.INCONSISTENCY) {

@@ -1,5 +1,6 @@
 package hushcount.server.raft.run;
 
+import java.util.ArrayList;
 import hushcount.env.Environment;
 import hushcount.env.Signal;
 import hushcount.server.raft.FollowerLag;
@@ -48,7 +49,7 @@ public final class RatisRun implements MachineDriver.Run {
     private final ReplicaParts parts;
     private final GroupLink link;
     private final Health health = new Health();
-    private final Followers followers = new Followers();
+    private final Followers followers;
     private final MemberChange change;
     private final Proposals proposals;
     private final MachineDriver driver;
@@ -71,6 +72,7 @@ public final class RatisRun implements MachineDriver.Run {
         this.parts = parts;
         this.link = parts.link();
 
+        this.followers = new Followers(new RoundTrips(Environment.SYSTEM, link.tuning()));
         this.change = new MemberChange(link.tuning().patience());
         this.proposals = new Proposals(link, parts.pool(), health);
         this.driver = new MachineDriver(machine, parts, this, proposals, health);
@@ -184,6 +186,11 @@ public final class RatisRun implements MachineDriver.Run {
         return followers.lags(members().all(), term(), link.tuning().longestAllowance(), log);
     }
 
+    /** On the leader: whether that follower's log keeps growing, however late its answers are. */
+    public boolean takesEntries(String node) {
+        return followers.takesEntries(node, term(), link.tuning().longSilence());
+    }
+
     private boolean isElected() {
         return isUp() && division.getInfo().isLeader() && division.getInfo().isLeaderReady();
     }
@@ -291,8 +298,8 @@ public final class RatisRun implements MachineDriver.Run {
     }
 
     public void transferLeadership(String node) {
-        if (isLeader() && !node.equals(link.self()) && members().current().contains(node)) {
-            administer(() -> handOver(node));
+        if (isLeader() && otherVoters().contains(node) && !followers.roundTrips.isFar(node, term())) {
+            administer(() -> handOver(node, link.tuning().electionTimeout()));
         }
     }
 
@@ -303,9 +310,9 @@ public final class RatisRun implements MachineDriver.Run {
         }
         for (String node : members().current()) {
             if (!node.equals(link.self())) {
-                var _ = couldLead(node).thenAccept(could -> {
+                var _ = couldLead(node, link.tuning().electionTimeout()).thenAccept(could -> {
                     if (could && !driver.decides()) {
-                        administer(() -> transferTo(node));
+                        administer(() -> transferTo(node, link.tuning().electionTimeout()));
                     }
                 });
             }
@@ -313,11 +320,41 @@ public final class RatisRun implements MachineDriver.Run {
         return true;
     }
 
+    /** Gives up the lead if its own link is congested. The usual time-outs of a hand-over would then be too short. */
+    public void resignIfFarFromAll() {
+        if (!isElected()) {
+            return;
+        }
+        List<String> others = otherVoters();
+        if (others.size() < 2 || !others.stream().allMatch(node -> followers.roundTrips.isFar(node, term()))) {
+            return;
+        }
+        // The groups choose differently, so that one node does not get all the leads.
+        Collections.rotate(others, (int) link.groupId());
+        administer(() -> {
+            // Otherwise all nodes are slow, and no other would lead better.
+            if (link.areNear(others.getFirst(), others.getLast()).join()) {
+                LOGGER.warn("This node's link to group {} is slow, so it gives up the lead", link.groupId());
+                resignTo(others, link.tuning().patience());
+            }
+        });
+    }
+
+    private List<String> otherVoters() {
+        List<String> others = new ArrayList<>(members().current());
+        others.remove(link.self());
+        return others;
+    }
+
     /** Offers the lead to each of these members in turn, until one has it. Blocks meanwhile. */
     public void resignTo(List<String> successors) {
+        resignTo(successors, link.tuning().electionTimeout());
+    }
+
+    private void resignTo(List<String> successors, Duration timeout) {
         for (String node : successors) {
             if (isElected() && !node.equals(link.self())) {
-                attempt(() -> handOver(node));
+                attempt(() -> handOver(node, timeout));
             }
         }
     }
@@ -383,24 +420,23 @@ public final class RatisRun implements MachineDriver.Run {
         }
     }
 
-    private void handOver(String node) throws IOException {
-        if (couldLead(node).join()) {
-            transferTo(node);
+    private void handOver(String node, Duration timeout) throws IOException {
+        if (couldLead(node, timeout).join()) {
+            transferTo(node, timeout);
         }
     }
 
-    private CompletableFuture<Boolean> couldLead(String node) {
+    private CompletableFuture<Boolean> couldLead(String node, Duration timeout) {
         long nearEnough = Math.max(0, log.getNextIndex() - 1 - HANDOVER_LAG_ENTRIES);
-        return link.standing(node, 0)
+        return link.standing(node, 0, timeout)
                 .thenApply(answer -> answer.filter(
                                 to -> !to.stuck() && to.gate() == GateState.OPEN && to.appliedIndex() >= nearEnough)
                         .isPresent());
     }
 
-    private void transferTo(String node) throws IOException {
-        long millis = link.tuning().electionTimeout().toMillis();
+    private void transferTo(String node, Duration timeout) throws IOException {
         change.overtake(() -> server.transferLeadership(new TransferLeadershipRequest(
-                adminId, division.getId(), link.ratisId(), 0, RaftPeerId.valueOf(node), millis)));
+                adminId, division.getId(), link.ratisId(), 0, RaftPeerId.valueOf(node), timeout.toMillis())));
     }
 
     /** One at a time. A failure needs no handling, since callers repeat their wish until the status shows it. */

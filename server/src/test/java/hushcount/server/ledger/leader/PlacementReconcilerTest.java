@@ -90,6 +90,15 @@ class PlacementReconcilerTest {
     }
 
     @Test
+    void aFollowerThatLatelySetThePaceIsAskedForNoRelief() {
+        a.noteLaggard("c");
+        assertThat(a.canRelieve("c", SHARD, 100).join()).isFalse();
+
+        clock.nanos = Duration.ofMinutes(6).toNanos();
+        assertThat(a.canRelieve("c", SHARD, 100).join()).isTrue();
+    }
+
+    @Test
     void aNodeTakesOneLeadAtATime() {
         var other = new LedgerShard(2, HashRange.ALL, Placement.on(NODES), 0, 0, null);
         assertThat(a.canRelieve("c", SHARD, 100).join()).isTrue();

@@ -20,6 +20,7 @@ class SlowFollowersTest {
     private double logBytesPerBatchByte = 1;
     private long loggedBytes;
     private long doneBytes;
+    private boolean isSilent;
 
     @ParameterizedTest
     @CsvSource({"0.05, 1", "0.05, 2", "0.1, 0.3", "0.5, 1", "0.9, 1", "1, 2", "1, 8", "5, 100"})
@@ -65,6 +66,15 @@ class SlowFollowersTest {
     }
 
     @Test
+    void oneThatFallsSilentSlowsNobodyAndSetsThePaceAgainAsSoonAsItAnswers() {
+        run(60, 0.1);
+        isSilent = true;
+        assertThat(run(2, 0.1)).isOne();
+        isSilent = false;
+        assertThat(run(2, 0.1)).isLessThan(0.2);
+    }
+
+    @Test
     void theFullRateReturnsWithinSecondsOfTheFollowersSpeed() {
         assertThat(run(60, 0.05)).isLessThan(0.2);
         run(4, 3);
@@ -87,7 +97,7 @@ class SlowFollowersTest {
         for (int tick = 0; tick < seconds * TICKS_A_SECOND; tick++) {
             clock.advanceMillis(1000 / TICKS_A_SECOND);
             if (tick % (TICKS_A_SECOND / 2) == 0) {
-                followers.observe(Map.of(
+                followers.observe(isSilent ? Map.of("prompt", new FollowerLag(loggedBytes, 0)) : Map.of(
                         "slow", new FollowerLag(doneBytes, loggedBytes - doneBytes),
                         "prompt", new FollowerLag(loggedBytes, 0)));
             }

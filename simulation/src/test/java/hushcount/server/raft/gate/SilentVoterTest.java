@@ -26,6 +26,7 @@ class SilentVoterTest {
 
     private long term = 1;
     private List<String> proposed = ALL;
+    private boolean takesEntries;
 
     @Test
     void oneLongAbsenceLeavesAVoterOut() {
@@ -36,6 +37,13 @@ class SilentVoterTest {
     @Test
     void absencesBeforeAndAfterAnotherLeadersTermDoNotAddUp() {
         watchTwoShortAbsences(2);
+        assertThat(proposed).isEqualTo(ALL);
+    }
+
+    @Test
+    void oneWhoseLogKeepsGrowingStays() {
+        takesEntries = true;
+        watchTwoShortAbsences(0);
         assertThat(proposed).isEqualTo(ALL);
     }
 
@@ -89,6 +97,11 @@ class SilentVoterTest {
         @Override
         public CompletableFuture<Boolean> reaches(String node) {
             return completedFuture(!node.equals("c"));
+        }
+
+        @Override
+        public boolean takesEntries(String node) {
+            return takesEntries;
         }
 
         @Override

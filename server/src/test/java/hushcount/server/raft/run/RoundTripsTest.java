@@ -1,0 +1,88 @@
+package hushcount.server.raft.run;
+
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.CompletableFuture;
+import hushcount.rpc.RpcHandler;
+import hushcount.server.peer.Peers;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hushcount.server.view.ManualClock;
+import hushcount.server.raft.Tuning;
+import hushcount.server.raft.host.Rig;
+import hushcount.server.raft.host.SlowAnswers;
+import hushcount.server.raft.host.TestGroup;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RoundTripsTest {
+    private final ManualClock clock = new ManualClock();
+    private final RoundTrips trips = new RoundTrips(clock, Tuning.forDisk(0));
+
+    /** Holds back the answers to the calls from and to one node. */
+    private record Congested(Peers peers, AtomicReference<String> slow, Executor queue) implements Peers {
+        @Override
+        public String self() {
+            return peers.self();
+        }
+
+        @Override
+        public CompletableFuture<byte[]> call(Lane lane, String node, int method, byte[] request, Duration timeout) {
+            CompletableFuture<byte[]> answer = peers.call(lane, node, method, request, timeout);
+            return List.of(self(), node).contains(slow.get()) ? answer.thenApplyAsync(bytes -> bytes, queue) : answer;
+        }
+
+        @Override
+        public void register(int method, RpcHandler handler) {
+            peers.register(method, handler);
+        }
+    }
+
+    @Test
+    void aLeaderBehindACongestedLinkHandsOver(@TempDir Path root) {
+        Rig ratis = Rig.ratis(root);
+        AtomicReference<String> slow = new AtomicReference<>("");
+        Executor queue = ratis.env().after(Duration.ofMillis(600));
+        var rig = new Rig(ratis.env(), root, (disk, peers, copier, tuning) ->
+                ratis.hosts().start(disk, new Congested(peers, slow, queue), copier, tuning));
+        try (var group = new TestGroup(rig, "a", "b", "c")) {
+            group.tuning = new Tuning(Duration.ofSeconds(1), 256 << 10, Duration.ZERO);
+            group.startAll().assertNothingLost();
+
+            slow.set(group.leader());
+            group.await("another leader", () -> group.currentLeader().filter(node -> !node.equals(slow.get())).isPresent());
+            slow.set("");
+            group.assertNothingLost();
+        }
+    }
+
+    @Test
+    void aFollowerIsFarAfterSecondsOfSlowAnswersAndUntilAPromptOne() {
+        for (int call = 0; call < 5; call++) {
+            assertThat(trips.isFar("b", 1)).isFalse();
+            long sentNanos = clock.nanoTime();
+            clock.advanceMillis(1000);
+            trips.answered("b", 1, sentNanos, false);
+        }
+        assertThat(trips.isFar("b", 1)).isTrue();
+        assertThat(trips.isFar("b", 2)).isFalse();
+
+        trips.answered("b", 1, clock.nanoTime(), true);
+        assertThat(trips.isFar("b", 1)).isFalse();
+    }
+
+    @Test
+    void theLateAnswersOfOnePauseBlameNobody() {
+        long pausedNanos = clock.nanoTime();
+        clock.advanceMillis(8000);
+        for (int second = 0; second < 7; second++) {
+            trips.answered("b", 1, pausedNanos + Duration.ofSeconds(second).toNanos(), false);
+        }
+        assertThat(trips.isFar("b", 1)).isFalse();
+    }
+
+}
