@@ -27,7 +27,8 @@ import picocli.CommandLine.Option;
 @Command(
         name = "node",
         header = "Run one node.",
-        description = "Runs in the foreground until Ctrl-C or SIGTERM, and logs to standard error. It hands over what it leads before it stops.")
+        description =
+                "Runs in the foreground until Ctrl-C or SIGTERM, and logs to standard error. It hands over what it leads before it stops.")
 public final class NodeCommand implements Callable<Integer> {
     /** A node loses nothing by stopping abruptly, so a slow shutdown is cut short. */
     private static final Duration SHUTDOWN_PATIENCE = Duration.ofSeconds(5);

@@ -29,6 +29,7 @@ final class Admission {
     private int requests;
     private long usedBytes;
     private int overdrafts;
+    private int waiters;
 
     private static final class Share {
         int requests;
@@ -69,13 +70,22 @@ final class Admission {
         long deadline = System.nanoTime() + FOR_OVERDRAFT.toNanos();
         try {
             while (overdrafts > 1 && deadline - System.nanoTime() > 0) {
-                TimeUnit.NANOSECONDS.timedWait(this, deadline - System.nanoTime());
+                awaitChange(deadline);
             }
         } catch (InterruptedException e) {
             loan.release();
             throw e;
         }
         return loan::release;
+    }
+
+    private void awaitChange(long deadlineNanos) throws InterruptedException {
+        waiters++;
+        try {
+            TimeUnit.NANOSECONDS.timedWait(this, deadlineNanos - System.nanoTime());
+        } finally {
+            waiters--;
+        }
     }
 
     private static boolean fits(long ofAll, long ofToken, long limit, long leastShare) {
@@ -117,7 +127,7 @@ final class Admission {
                     if (deadline - System.nanoTime() <= 0) {
                         throw busy();
                     }
-                    TimeUnit.NANOSECONDS.timedWait(Admission.this, deadline - System.nanoTime());
+                    awaitChange(deadline);
                     patienceNanos = deadline - System.nanoTime();
                 }
             }
@@ -146,6 +156,13 @@ final class Admission {
             usedBytes += bytes;
             share.bytes += bytes;
             budgetedBytes += bytes;
+        }
+
+        /** Whether another request waits for memory. */
+        boolean isInDemand() {
+            synchronized (Admission.this) {
+                return waiters > 0;
+            }
         }
 
         void release() {

@@ -55,7 +55,18 @@ record Exchange(
 
     /** Gives back all that was reserved. */
     void release() {
+        reply.whileReaderIsSlow(() -> {});
         Objects.requireNonNull(caller).ticket().release();
+    }
+
+    /** If the reader proves slow while others wait for memory, runs the action and then gives all back. */
+    void releaseIfSlow(Runnable shrink) {
+        reply.whileReaderIsSlow(() -> {
+            if (Objects.requireNonNull(caller).ticket().isInDemand()) {
+                shrink.run();
+                release();
+            }
+        });
     }
 
     /** Reserves {@code heapPerByte} for each byte of the body. */

@@ -119,6 +119,7 @@ public final class HttpApi implements AutoCloseable {
                         () -> releases.view().topology().roster().nodes().size(),
                         () -> TokenLimits.keysOfOneListener(releases.view().schedule()),
                         new SecureRandom()),
+                health::strainsForVerdicts,
                 config.genesis().onTestClock(),
                 registry);
         QueuedThreadPool threads = new QueuedThreadPool(MOST_THREADS, 4);

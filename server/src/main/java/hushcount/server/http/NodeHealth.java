@@ -14,6 +14,11 @@ public interface NodeHealth {
     /** The same in full, and what its replicas wait for, for the operator. */
     List<String> problems();
 
+    /** Whether a ledger that it leads has lately kept events waiting. */
+    default boolean strainsForVerdicts() {
+        return false;
+    }
+
     List<String> controllerMembers();
 
     /** For while it has no view. One may have been revoked since. */

@@ -109,7 +109,9 @@ final class ReadEndpoints {
         }
         exchange.reply().requireChunks();
         makeRoomForPages(exchange);
-        send(exchange, listings(exchange, release).all(release, period, selection, withMinute), format);
+        Listings listings = access.listings(
+                exchange.token(), release.minute(), new ReadRoom(exchange, format != RowFormat.PARQUET));
+        send(exchange, listings.all(release, period, selection, withMinute), format);
     }
 
     private void lookUpOne(Exchange exchange) throws IOException {

@@ -2,9 +2,10 @@ package hushcount.server.http;
 
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 
 /**
- * Keeps a flood of reads to half of a node's processor time. Each read is charged the least that any costs when it comes, and the rest once its
+ * Keeps a flood of reads to its {@link ProcessorShare}. Each read is charged the least that any costs when it comes, and the rest once its
  * thread's time is known.
  */
 final class ReadPace {
@@ -28,10 +29,10 @@ final class ReadPace {
     private final ProcessorShare share;
     private final AtomicInteger underWay = new AtomicInteger();
 
-    ReadPace(int cores, long nowNanos) {
+    ReadPace(int cores, long nowNanos, BooleanSupplier verdictsWait) {
         this.cores = cores;
         urgent = new Allowance(nowNanos);
-        share = new ProcessorShare(cores, BURST, nowNanos);
+        share = new ProcessorShare(cores, BURST, nowNanos, verdictsWait);
     }
 
     /** Begins a read, and returns how long it must wait. */

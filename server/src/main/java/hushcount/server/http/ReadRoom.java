@@ -8,6 +8,7 @@ final class ReadRoom implements Room {
     private static final long STEP_BYTES = 512 << 10;
 
     private final Exchange exchange;
+    private final boolean mayShrink;
     private long spareBytes = STEP_BYTES;
 
     private interface Wait {
@@ -15,6 +16,12 @@ final class ReadRoom implements Room {
     }
 
     ReadRoom(Exchange exchange) {
+        this(exchange, true);
+    }
+
+    /** @param mayShrink false if the answer's format itself holds many rows */
+    ReadRoom(Exchange exchange, boolean mayShrink) {
+        this.mayShrink = mayShrink;
         this.exchange = exchange;
     }
 
@@ -41,6 +48,13 @@ final class ReadRoom implements Room {
     @Override
     public void takeShortTurn() {
         await(exchange.reply()::takeShortTurn);
+    }
+
+    @Override
+    public void offerToShrink(Runnable shrink) {
+        if (mayShrink) {
+            exchange.releaseIfSlow(shrink);
+        }
     }
 
     @Override

@@ -8,6 +8,9 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpHeaderValue;
@@ -19,6 +22,8 @@ import org.eclipse.jetty.io.QuietException;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
 import org.eclipse.jetty.util.Callback;
+import org.eclipse.jetty.util.IO;
+import org.eclipse.jetty.util.thread.Invocable;
 import org.eclipse.jetty.util.thread.Scheduler;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +36,9 @@ final class Reply extends OutputStream {
 
     private static final Duration FOR_UNREAD_BODY = Duration.ofSeconds(10);
 
+    /** An answer has a slow reader once it has waited so long for the connection, in all. */
+    private static final Duration SLOW_READER = Duration.ofMillis(250);
+
     /** RFC 9457. */
     private record Problem(String type, String title, int status, String detail) {}
 
@@ -42,6 +50,8 @@ final class Reply extends OutputStream {
     private Turns.@Nullable Turn turn;
     private boolean isTurnShort;
     private Runnable accessCheck = () -> {};
+    private Runnable whileReaderIsSlow = () -> {};
+    private long waitedNanos;
     private boolean broken;
     private boolean needsChunksIfLarge;
 
@@ -60,6 +70,12 @@ final class Reply extends OutputStream {
     /** Names what throws {@link Refusal} once the caller has lost access. It runs before each chunk is sent. */
     void guardWith(Runnable check) {
         accessCheck = check;
+    }
+
+    /** The action runs again and again, on the thread that writes. */
+    void whileReaderIsSlow(Runnable action) {
+        whileReaderIsSlow = action;
+        waitedNanos = 0;
     }
 
     void requireAccess() {
@@ -123,7 +139,7 @@ final class Reply extends OutputStream {
         needsChunksIfLarge = true;
     }
 
-    /** Waits for a turn at bulk work. It is given up whenever the reader's connection is waited for. */
+    /** Waits for a turn at bulk work. It is given up whenever the reader's connection is waited for, and here once its time is over. */
     void takeTurn() throws InterruptedException {
         Urgency.BULK.adopt();
         if (isTurnShort) {
@@ -131,6 +147,10 @@ final class Reply extends OutputStream {
         }
         if (turn == null) {
             turn = bulkTurns.take();
+        } else if (turn.isOver()) {
+            Turns.Turn over = turn;
+            endTurn();
+            turn = over.again();
         }
     }
 
@@ -189,13 +209,38 @@ final class Reply extends OutputStream {
         if (given != null) {
             given.end();
         }
-        Content.Sink.write(response, false, ByteBuffer.wrap(held.array(), 0, held.size()));
-        held.clear();
         try {
+            sendChunk();
             turn = given == null ? null : given.again();
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new Refusal(503, Router.STOPPING);
+        }
+    }
+
+    private void sendChunk() throws IOException, InterruptedException {
+        Callback.Completable sent = new Callback.Completable(Invocable.InvocationType.NON_BLOCKING);
+        response.write(false, ByteBuffer.wrap(held.array(), 0, held.size()), sent);
+        while (!await(sent)) {
+            whileReaderIsSlow.run();
+        }
+        held.clear();
+        if (waitedNanos > SLOW_READER.toNanos()) {
+            whileReaderIsSlow.run();
+        }
+    }
+
+    private boolean await(Future<?> sent) throws IOException, InterruptedException {
+        long beganNanos = System.nanoTime();
+        try {
+            sent.get(SLOW_READER.toNanos(), TimeUnit.NANOSECONDS);
+            return true;
+        } catch (TimeoutException stillSending) {
+            return false;
+        } catch (ExecutionException e) {
+            throw IO.rethrow(e.getCause());
+        } finally {
+            waitedNanos += System.nanoTime() - beganNanos;
         }
     }
 

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpStatus;
@@ -57,10 +58,10 @@ final class Router extends Handler.Abstract {
     private final TokenLimits limits;
     private final boolean testCluster;
     private final Lanes lanes;
-    private final Turns bulkTurns = newTurns();
-    private final Turns shortTurns = newTurns();
+    private final Turns bulkTurns;
+    private final Turns shortTurns;
     private final ReadLog readLog = new ReadLog();
-    private final ReadPace readPace = new ReadPace(Runtime.getRuntime().availableProcessors(), System.nanoTime());
+    private final ReadPace readPace;
     private final Histogram seconds;
 
     Router(
@@ -70,6 +71,7 @@ final class Router extends Handler.Abstract {
             ClusterView views,
             Tokens tokens,
             TokenLimits limits,
+            BooleanSupplier verdictsWait,
             boolean testCluster,
             PrometheusRegistry registry) {
         this.routes = routes;
@@ -79,6 +81,9 @@ final class Router extends Handler.Abstract {
         this.limits = limits;
         this.testCluster = testCluster;
         this.lanes = lanes;
+        bulkTurns = newTurns(verdictsWait);
+        shortTurns = newTurns(verdictsWait);
+        readPace = new ReadPace(Runtime.getRuntime().availableProcessors(), System.nanoTime(), verdictsWait);
         seconds = Histogram.builder()
                 .name("hushcount_http_request_seconds")
                 .help("Time to answer HTTP requests")
@@ -88,12 +93,13 @@ final class Router extends Handler.Abstract {
                 .register(registry);
     }
 
-    private static Turns newTurns() {
+    private static Turns newTurns(BooleanSupplier verdictsWait) {
         return new Turns(
                 Runtime.getRuntime().availableProcessors(),
                 Environment.SYSTEM,
                 THREADS::getCurrentThreadCpuTime,
-                Thread::sleep);
+                Thread::sleep,
+                verdictsWait);
     }
 
     @Override

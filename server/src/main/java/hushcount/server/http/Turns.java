@@ -4,14 +4,17 @@ import hushcount.env.Clock;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /**
- * Lets only a few threads at a time do one kind of work for readers, on at most half of a node's cores. On a single core the next in line
- * first rests for as long as the others have worked. None of this needs threads' priorities, which a node may not be allowed to set.
+ * Lets only a few threads at a time do one kind of work for readers, on at most half of a node's cores. On a single core, or while verdicts wait,
+ * the next in line first rests until the work is within its {@link ProcessorShare}. None of this needs threads' priorities, which a node may not be allowed to set.
  */
 final class Turns {
     private static final Duration FOR_TURN = Duration.ofSeconds(20);
+
+    private static final Duration LONGEST = Duration.ofSeconds(2);
 
     /** So one analyst's questions seldom rest. */
     private static final Duration BURST = Duration.ofMillis(400);
@@ -26,10 +29,18 @@ final class Turns {
     private final Semaphore free;
     private final ProcessorShare share;
     private final boolean hasOneCore;
+    private final BooleanSupplier verdictsWait;
 
     /** It belongs to the thread that took it. */
     final class Turn {
         private final long beganThreadNanos = threadNanos.getAsLong();
+
+        private final long beganNanos = clock.nanoTime();
+
+        /** Whether long work should now let those go first who wait. */
+        boolean isOver() {
+            return clock.nanoTime() - beganNanos > LONGEST.toNanos();
+        }
 
         void end() {
             share.charge(threadNanos.getAsLong() - beganThreadNanos);
@@ -44,13 +55,14 @@ final class Turns {
     }
 
     /** @param threadNanos the processor time of the thread that asks */
-    Turns(int cores, Clock clock, LongSupplier threadNanos, Sleeper sleeper) {
+    Turns(int cores, Clock clock, LongSupplier threadNanos, Sleeper sleeper, BooleanSupplier verdictsWait) {
+        this.verdictsWait = verdictsWait;
         this.clock = clock;
         this.threadNanos = threadNanos;
         this.sleeper = sleeper;
         hasOneCore = cores == 1;
         free = new Semaphore(Math.max(1, cores / 2), true);
-        share = new ProcessorShare(cores, BURST, clock.nanoTime());
+        share = new ProcessorShare(cores, BURST, clock.nanoTime(), verdictsWait);
     }
 
     Turn take() throws InterruptedException {
@@ -63,7 +75,7 @@ final class Turns {
     private Turn begin() throws InterruptedException {
         try {
             Duration rest = share.reserve(0, clock.nanoTime());
-            if (hasOneCore && rest.isPositive()) {
+            if ((hasOneCore || verdictsWait.getAsBoolean()) && rest.isPositive()) {
                 sleeper.sleep(rest);
             }
         } catch (InterruptedException e) {

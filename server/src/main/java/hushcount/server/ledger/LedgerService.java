@@ -439,6 +439,10 @@ public final class LedgerService implements AutoCloseable {
                 processor.busyShare());
     }
 
+    public boolean isAtEase() {
+        return fitness.isAtEase();
+    }
+
     private void measure() {
         processor.sample();
         backlogs.measure();

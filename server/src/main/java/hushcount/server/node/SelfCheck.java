@@ -51,6 +51,11 @@ record SelfCheck(Services services, PeerNetwork peers) implements NodeHealth {
     }
 
     @Override
+    public boolean strainsForVerdicts() {
+        return !services.ledger.isAtEase();
+    }
+
+    @Override
     public List<String> controllerMembers() {
         return services.rosters.controllerMembers();
     }

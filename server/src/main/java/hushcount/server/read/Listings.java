@@ -36,7 +36,6 @@ import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,15 +44,12 @@ import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.SortedSet;
-import java.util.Spliterator;
-import java.util.Spliterators;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
 /** Answers that name keys, and so hold listed keys only. */
@@ -114,7 +110,7 @@ public final class Listings {
         KeyFilter filter = selection.in(release.keys(), catalogue);
         Stop stop = new Stop(release, period);
         boolean isPublished = release.keys().specs().get(filter.keyIndex()).isPublishedAt(release.minute());
-        Stream<Reading> readings = isPublished ? StreamSupport.stream(new Pages(stop, filter), false) : Stream.empty();
+        Stream<Reading> readings = isPublished ? shrinkablePages(stop, filter) : Stream.empty();
         Set<Extra> extras = EnumSet.noneOf(Extra.class);
         extras.addAll(minuteInRows ? Set.of(Extra.MINUTE) : Set.of());
         extras.addAll(period != null ? Set.of(Extra.CHANGE) : Set.of());
@@ -125,6 +121,12 @@ public final class Listings {
                 readings,
                 // A download has its room from the start, and a refusal would end its stream.
                 new DetailsRoom(Room.UNLIMITED));
+    }
+
+    private Stream<Reading> shrinkablePages(Stop stop, KeyFilter filter) {
+        PagedReadings pages = new PagedReadings(env, counters, room, stop, filter);
+        room.offerToShrink(pages::shrink);
+        return pages.stream();
     }
 
     public Table top(Release release, Selection selection, int n) {
@@ -331,6 +333,7 @@ public final class Listings {
         // A key that was listed only yesterday is looked up today like one that the analyst named.
         room.admitLookUp(keys.size());
         return inRuns(keys, stop, bridge).stream().flatMap(some -> {
+            room.takeTurn();
             RowReadings readings = new RowReadings(lookUp, room, editions, List.of(stop), some);
             return readings.all().onClose(() -> room.reuse(readings.heapBytes()));
         });
@@ -343,7 +346,7 @@ public final class Listings {
             return merged.get();
         }
         makeRoomForPages();
-        return StreamSupport.stream(new Pages(stop, filter), false).filter(Listings::isRanked);
+        return new PagedReadings(env, counters, room, stop, filter).stream().filter(Listings::isRanked);
     }
 
     private void makeRoomForPages() {
@@ -449,33 +452,6 @@ public final class Listings {
 
     private List<Reading> readings(Stop stop, Supplier<List<Row>> fetch) {
         return ListedRows.fetchReadings(new SteadyLookUp(env, counters), stop, fetch);
-    }
-
-    /** The readings of one page after another. The first is fetched at once. */
-    private final class Pages extends Spliterators.AbstractSpliterator<Reading> {
-        private final Stop stop;
-        private final ListedPages pages;
-        private Iterator<Reading> readings;
-
-        /** The stop must lie within one day. */
-        Pages(Stop stop, KeyFilter filter) {
-            super(Long.MAX_VALUE, Spliterator.ORDERED);
-            this.stop = stop;
-            pages = new ListedPages(counters, stop, filter);
-            readings = readings(stop, pages::next).iterator();
-        }
-
-        @Override
-        public boolean tryAdvance(Consumer<? super Reading> action) {
-            if (!readings.hasNext() && pages.hasNext()) {
-                readings = readings(stop, pages::next).iterator();
-            }
-            boolean more = readings.hasNext();
-            if (more) {
-                action.accept(readings.next());
-            }
-            return more;
-        }
     }
 
     private static long heapBytesOf(List<String> labels) {

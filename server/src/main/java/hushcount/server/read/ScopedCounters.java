@@ -62,8 +62,14 @@ record ScopedCounters(CounterReader all, ChartReader charts, Editions editions) 
 
     @Override
     public CompletableFuture<Page> listed(
-            Topology topology, Published day, @Nullable Integer since, int minute, KeyFilter filter, byte[] after) {
-        return all.listed(topology, day, since, minute, narrowed(filter, day), after);
+            Topology topology,
+            Published day,
+            @Nullable Integer since,
+            int minute,
+            KeyFilter filter,
+            byte[] after,
+            int mostRows) {
+        return all.listed(topology, day, since, minute, narrowed(filter, day), after, mostRows);
     }
 
     @Override

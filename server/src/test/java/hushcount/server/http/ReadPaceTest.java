@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 class ReadPaceTest {
     @Test
     void aBurstPassesAndAFloodIsSpacedHoweverLongTheQuietWas() {
-        ReadPace pace = new ReadPace(2, 0);
+        ReadPace pace = new ReadPace(2, 0, () -> false);
         for (long now : List.of(0L, Duration.ofHours(1).toNanos())) {
             List<Duration> waits = Stream.generate(() -> read(pace, now, Duration.ofSeconds(1)))
                     .limit(121)
@@ -23,7 +23,7 @@ class ReadPaceTest {
 
     @Test
     void cheapReadsGetHalfOfTheProcessorsButOnlyAFewOutrankIngest() {
-        ReadPace pace = new ReadPace(2, 0);
+        ReadPace pace = new ReadPace(2, 0, () -> false);
         List<Duration> waits = Stream.generate(() -> read(pace, 0, Duration.ofNanos(170_000)))
                 .limit(5201)
                 .toList();
@@ -32,8 +32,16 @@ class ReadPaceTest {
     }
 
     @Test
+    void whileVerdictsWaitTheyGetAnEighth() {
+        ReadPace pace = new ReadPace(2, 0, () -> true);
+        assertThat(Stream.generate(() -> read(pace, 0, Duration.ofNanos(170_000)))
+                        .limit(1301))
+                .endsWith(Duration.ofSeconds(1));
+    }
+
+    @Test
     void readsOfAFloodStartTogetherButALoneOneAtOnce() {
-        ReadPace pace = new ReadPace(2, 0);
+        ReadPace pace = new ReadPace(2, 0, () -> false);
         assertThat(pace.reserveInFlood(1_000_000)).isZero();
         assertThat(pace.reserveInFlood(2_000_000)).hasMillis(6);
         assertThat(pace.reserveInFlood(7_000_000)).hasMillis(1);

@@ -165,10 +165,10 @@ final class StagedCounters implements CounterReader {
 
     @Override
     public CompletableFuture<Page> listed(
-            Topology topology, Published day, Integer since, int minute, KeyFilter filter, byte[] after) {
-        List<Row> rows =
-                rows(day, since, minute, filter, after).limit(PAGE_ROWS).toList();
-        return pagesFlow.thenCompose(_ -> answer(() -> new Page(rows, rows.size() < PAGE_ROWS)));
+            Topology topology, Published day, Integer since, int minute, KeyFilter filter, byte[] after, int mostRows) {
+        int limit = Math.min(mostRows, PAGE_ROWS);
+        List<Row> rows = rows(day, since, minute, filter, after).limit(limit).toList();
+        return pagesFlow.thenCompose(_ -> answer(() -> new Page(rows, rows.size() < limit)));
     }
 
     @Override

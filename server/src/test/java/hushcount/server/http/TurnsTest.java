@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 class TurnsTest {
     private final ManualClock clock = new ManualClock();
     private final ManualClock threadTime = new ManualClock();
+    private boolean verdictsWait;
 
     @Test
     void aFloodOfLargeReadsGetsNoMoreThanHalfOfACore() throws InterruptedException {
@@ -22,10 +23,21 @@ class TurnsTest {
     }
 
     @Test
+    void whileVerdictsWaitLargeReadsGetAnEighthOfTheCores() throws InterruptedException {
+        verdictsWait = true;
+        assertThat(timeForTwoSecondsOfReads(2)).isBetween(Duration.ofMillis(7500), Duration.ofSeconds(8));
+    }
+
+    @Test
     void anInterruptedRestGivesItsTurnBack() throws InterruptedException {
-        Turns turns = new Turns(1, clock, threadTime::nanoTime, _ -> {
-            throw new InterruptedException();
-        });
+        Turns turns = new Turns(
+                1,
+                clock,
+                threadTime::nanoTime,
+                _ -> {
+                    throw new InterruptedException();
+                },
+                () -> false);
         work(turns.take(), 1000);
         assertThatThrownBy(turns::take).isInstanceOf(InterruptedException.class);
 
@@ -34,7 +46,8 @@ class TurnsTest {
     }
 
     private Duration timeForTwoSecondsOfReads(int cores) throws InterruptedException {
-        Turns turns = new Turns(cores, clock, threadTime::nanoTime, rest -> clock.advanceMillis(rest.toMillis()));
+        Turns turns = new Turns(
+                cores, clock, threadTime::nanoTime, rest -> clock.advanceMillis(rest.toMillis()), () -> verdictsWait);
         long startNanos = clock.nanoTime();
         for (int read = 0; read < 100; read++) {
             work(turns.take(), 20);

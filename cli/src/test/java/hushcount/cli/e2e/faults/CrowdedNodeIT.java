@@ -102,7 +102,6 @@ class CrowdedNodeIT {
     }
 
     @Test
-    @KnownBug(ids = "H251", shownBy = "the prompt reader's first line", byChance = true)
     void readersWhoTakeNothingLeaveRoomForAPromptOne() throws IOException {
         int keys = 40_000;
         for (int round = 0; round < 5; round++) {
@@ -116,12 +115,16 @@ class CrowdedNodeIT {
         drill.publishUntil(START.plus(ofMinutes(1)));
         Api analyst = drill.api(Role.ANALYST);
         String path = "/v1/releases/stream?rows=true&from=%1$s&to=%1$s".formatted(START);
+        List<List<String>> taken = new ArrayList<>();
         CompletableFuture<Void> mayRead = new CompletableFuture<>();
         try (ExecutorService readers = Executors.newVirtualThreadPerTaskExecutor()) {
             try {
                 for (int reader = 0; reader < 8; reader++) {
                     CompletableFuture<String> first = new CompletableFuture<>();
+                    List<String> lines = new ArrayList<>();
+                    taken.add(lines);
                     readers.execute(() -> analyst.lines(path, line -> {
+                        lines.add(line);
                         first.complete(line);
                         mayRead.join();
                     }));
@@ -133,6 +136,12 @@ class CrowdedNodeIT {
                 mayRead.complete(null);
             }
         }
+        List<String> whole = new ArrayList<>();
+        analyst.lines(path, whole::add);
+        assertThat(whole).hasSize(keys + 1);
+        assertThat(taken.stream().map(whole::equals))
+                .as("whether each slow reader got every row once")
+                .containsOnly(true);
     }
 
     @Test

@@ -4,7 +4,6 @@ import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import hushcount.server.store.Directories;
 import hushcount.server.store.MappedFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -30,7 +29,10 @@ public final class ScratchFile implements AutoCloseable {
     @SuppressWarnings("MustBeClosedChecker") // This owns the arena.
     ScratchFile(Path directory, long bytes) {
         try (FileChannel file = FileChannel.open(
-                Files.createTempFile(Files.createDirectories(directory), "scratch-", ""), READ, WRITE, DELETE_ON_CLOSE)) {
+                Files.createTempFile(Files.createDirectories(directory), "scratch-", ""),
+                READ,
+                WRITE,
+                DELETE_ON_CLOSE)) {
             ByteBuffer zeros = ByteBuffer.allocate(PIECE_BYTES);
             for (long at = 0; at < bytes; ) {
                 at += file.write(zeros.clear(), at);

@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * Stages of the futures must not block.
  */
 public interface CounterReader {
+    int PAGE_ROWS = 1 << 16;
+
     /** Keys times minutes in one look-up. */
     int MOST_VALUES = 2_000_000;
 
@@ -47,12 +49,18 @@ public interface CounterReader {
      */
     default CompletableFuture<Page> listed(
             Topology topology, Published day, int minute, KeyFilter filter, byte[] after) {
-        return listed(topology, day, null, minute, filter, after);
+        return listed(topology, day, null, minute, filter, after, PAGE_ROWS);
     }
 
     /** The same. With {@code since}, the rows are those that {@link #risers} ranks. */
     CompletableFuture<Page> listed(
-            Topology topology, Published day, @Nullable Integer since, int minute, KeyFilter filter, byte[] after);
+            Topology topology,
+            Published day,
+            @Nullable Integer since,
+            int minute,
+            KeyFilter filter,
+            byte[] after,
+            int mostRows);
 
     /** The listed keys with the largest counts, ties in the order of their keys. */
     CompletableFuture<List<Row>> top(Topology topology, Published day, int minute, KeyFilter filter, int n);

@@ -33,7 +33,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The asking end of reads. Large answers are put together on virtual threads, off the network's own. */
 public final class ClusterReader implements CounterReader {
-    private static final int PAGE_ROWS = 1 << 16;
+    /** A page ends where the first shard runs out, which with fewer would be almost at once. */
+    private static final int LEAST_ROWS_OF_SHARD = 8;
+
     private static final int MOST_SMALL_KEYS = 500;
     private static final int MOST_SMALL_VALUES = 8 * Minutes.PER_DAY;
     private static final int MOST_SMALL_TOP_ROWS = 32;
@@ -120,11 +122,22 @@ public final class ClusterReader implements CounterReader {
 
     @Override
     public CompletableFuture<Page> listed(
-            Topology topology, Published day, @Nullable Integer since, int minute, KeyFilter filter, byte[] after) {
+            Topology topology,
+            Published day,
+            @Nullable Integer since,
+            int minute,
+            KeyFilter filter,
+            byte[] after,
+            int mostRows) {
         int earlier = since == null ? Scan.NO_MINUTE : minuteOfDay(day, since);
         Scan scan = new Scan(
-                minuteOfDay(day, minute), earlier, filter, false, new Row(after, 0, 0), pageRowsOfShard(day.proof()));
-        return page(topology, day.proof(), scan);
+                minuteOfDay(day, minute),
+                earlier,
+                filter,
+                false,
+                new Row(after, 0, 0),
+                pageRowsOfShard(day.proof(), mostRows));
+        return page(topology, day.proof(), scan).thenApply(page -> page.cutTo(mostRows));
     }
 
     @Override
@@ -194,8 +207,8 @@ public final class ClusterReader implements CounterReader {
         });
     }
 
-    private static int pageRowsOfShard(Publication proof) {
-        return Math.ceilDiv(PAGE_ROWS, proof.counterShards());
+    private static int pageRowsOfShard(Publication proof, int pageRows) {
+        return Math.max(Math.ceilDiv(pageRows, proof.counterShards()), LEAST_ROWS_OF_SHARD);
     }
 
     /** Keys are spread evenly, so this many rows a shard nearly always hold the first n. */
@@ -206,7 +219,7 @@ public final class ClusterReader implements CounterReader {
     /** Leaves room for keys as long as the last, since a shard may have to work out its release anew for each round. */
     private static Scan nextScan(Publication proof, Scan scan, int n, Row last) {
         int wanted = topRowsOfShard(proof, n) * Math.ceilDiv(last.key().length, Scan.ROW_BYTES);
-        return scan.continuedAfter(last, Math.max(scan.limit(), Math.min(wanted, pageRowsOfShard(proof))));
+        return scan.continuedAfter(last, Math.max(scan.limit(), Math.min(wanted, pageRowsOfShard(proof, PAGE_ROWS))));
     }
 
     private CompletableFuture<Page> page(Topology topology, Publication proof, Scan scan) {

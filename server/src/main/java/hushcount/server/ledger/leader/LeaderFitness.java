@@ -1,7 +1,5 @@
 package hushcount.server.ledger.leader;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
 import hushcount.env.Clock;
 import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
@@ -14,8 +12,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;

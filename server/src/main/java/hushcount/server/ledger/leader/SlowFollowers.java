@@ -1,14 +1,14 @@
 package hushcount.server.ledger.leader;
 
-import java.util.Objects;
-import java.util.stream.Stream;
-import java.util.Set;
 import hushcount.env.Clock;
 import hushcount.server.raft.FollowerLag;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** On a shard's leader, holds the intake to {@linkplain FollowerPace each follower's pace}, and names those that stay behind. */
 public final class SlowFollowers {
@@ -63,15 +63,14 @@ public final class SlowFollowers {
 
     /** Those laggards that are too slow for the load, and not merely catching up. */
     public synchronized List<String> pacers() {
-        return laggards().stream().filter(node -> Objects.requireNonNull(paces.get(node)).setsPace()).toList();
+        return laggards().stream()
+                .filter(node -> Objects.requireNonNull(paces.get(node)).setsPace())
+                .toList();
     }
 
     /** Of the follower that is furthest behind. */
     public synchronized long mostBehindBytes() {
-        return ofAnswering()
-                .mapToLong(FollowerPace::behindBytes)
-                .max()
-                .orElse(0);
+        return ofAnswering().mapToLong(FollowerPace::behindBytes).max().orElse(0);
     }
 
     private Stream<FollowerPace> ofAnswering() {

@@ -216,7 +216,9 @@ public final class Voters {
         return CompletableFuture.allOf(silent.entrySet().stream()
                         .filter(silence -> silence.getValue().compareTo(tuning.longSilence()) >= 0)
                         .map(silence -> local.reaches(silence.getKey()).thenAccept(reached -> {
-                            if (reached ? silence.getValue().compareTo(tuning.longMending()) >= 0 : !local.takesEntries(silence.getKey())) {
+                            if (reached
+                                    ? silence.getValue().compareTo(tuning.longMending()) >= 0
+                                    : !local.takesEntries(silence.getKey())) {
                                 found.add(silence.getKey());
                             }
                         }))

@@ -98,7 +98,8 @@ public record GroupLink(Peers peers, long groupId, Tuning tuning) {
     }
 
     /** Sends entries from where they lie. */
-    public CompletableFuture<AppendEntriesReplyProto> append(String node, AppendEntriesRequestProto request, Duration timeout) {
+    public CompletableFuture<AppendEntriesReplyProto> append(
+            String node, AppendEntriesRequestProto request, Duration timeout) {
         var payload = new Payload.Builder();
         payload.out().writeRaw(withNumber(0), 0, HEADER_BYTES);
         EntryBytes.share(request, payload);

@@ -1,12 +1,12 @@
 package hushcount.server.raft.run;
 
-import java.time.Duration;
 import hushcount.server.raft.Health;
 import hushcount.server.raft.Replica;
 import hushcount.server.raft.link.GroupLink;
 import hushcount.server.raft.link.Terms;
 import hushcount.server.raft.log.EntryLog;
 import hushcount.server.raft.standing.MemberChange;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -382,7 +382,12 @@ final class Appender extends LogAppenderBase {
 
     private void noteProgress(AppendEntriesReplyProto reply) {
         long match = getFollower().getMatchIndex();
-        followers.hear(node, term, match, reply.getFollowerCommit(), match >= getRaftLog().getNextIndex() - 1);
+        followers.hear(
+                node,
+                term,
+                match,
+                reply.getFollowerCommit(),
+                match >= getRaftLog().getNextIndex() - 1);
     }
 
     private void heartbeatAnswered(Call call) {

@@ -33,14 +33,19 @@ final class Followers {
     /** Whether within that time it has logged more, or had nothing left to log. */
     boolean takesEntries(String node, long term, Duration time) {
         Progress progress = heard.get(node);
-        return progress != null && progress.term() == term && System.nanoTime() - progress.loggedNanos() < time.toNanos();
+        return progress != null
+                && progress.term() == term
+                && System.nanoTime() - progress.loggedNanos() < time.toNanos();
     }
 
     /** Of those voters that have answered in this term, and within that time. A dead follower must set no pace. */
     Map<String, FollowerLag> lags(Collection<String> voters, long term, Duration silence, EntryLog log) {
         heard.keySet().retainAll(voters);
         Map<String, Progress> answering = new TreeMap<>(heard);
-        answering.values().removeIf(progress -> progress.term() != term || System.nanoTime() - progress.heardNanos() >= silence.toNanos());
+        answering
+                .values()
+                .removeIf(progress ->
+                        progress.term() != term || System.nanoTime() - progress.heardNanos() >= silence.toNanos());
         // Every commit waits for a sole follower, so only the log's end shows what that one lacks.
         long due = log.weightThrough(answering.size() == 1 ? log.getNextIndex() - 1 : log.getLastCommittedIndex());
         Map<String, FollowerLag> lags = new TreeMap<>();

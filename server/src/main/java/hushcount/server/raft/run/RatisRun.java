@@ -1,6 +1,5 @@
 package hushcount.server.raft.run;
 
-import java.util.ArrayList;
 import hushcount.env.Environment;
 import hushcount.env.Signal;
 import hushcount.server.raft.FollowerLag;
@@ -17,6 +16,7 @@ import hushcount.server.raft.standing.ReplicaStanding;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;

@@ -2,8 +2,6 @@ package hushcount.server.raft.run;
 
 import hushcount.env.Clock;
 import hushcount.server.raft.Tuning;
-import java.time.Duration;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -40,10 +38,13 @@ final class RoundTrips {
         SlowSpell spell = spells.get(node);
         return spell != null
                 && goesOn(spell, term)
-                && spell.lastCallNanos() - spell.firstAnswerNanos() >= tuning.rollCall().toNanos();
+                && spell.lastCallNanos() - spell.firstAnswerNanos()
+                        >= tuning.rollCall().toNanos();
     }
 
     private boolean goesOn(SlowSpell spell, long term) {
-        return spell.term() == term && clock.nanoTime() - spell.lastCallNanos() < tuning.longSilence().toNanos();
+        return spell.term() == term
+                && clock.nanoTime() - spell.lastCallNanos()
+                        < tuning.longSilence().toNanos();
     }
 }

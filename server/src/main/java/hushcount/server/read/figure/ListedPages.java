@@ -16,14 +16,21 @@ public final class ListedPages {
     private final CounterReader counters;
     private final Span span;
     private final KeyFilter filter;
+    private final int pageRows;
     private CompletableFuture<Page> ahead;
     private boolean hasNext = true;
 
     public ListedPages(CounterReader counters, Stop stop, KeyFilter filter) {
+        this(counters, stop, filter, new byte[0], CounterReader.PAGE_ROWS);
+    }
+
+    /** Only the rows after that key. */
+    public ListedPages(CounterReader counters, Stop stop, KeyFilter filter, byte[] after, int pageRows) {
+        this.pageRows = pageRows;
         this.counters = counters;
         this.filter = filter;
         span = stop.spans().getFirst();
-        ahead = fetch(new byte[0]);
+        ahead = fetch(after);
     }
 
     /** Only the n rows that are largest or, with a period, rose most. */
@@ -56,6 +63,7 @@ public final class ListedPages {
                 span.since(),
                 span.end().minute(),
                 filter,
-                after);
+                after,
+                pageRows);
     }
 }

@@ -23,11 +23,14 @@ public interface Room {
     /** Lets later claims have heap that is no longer held. */
     void reuse(long bytes);
 
-    /** Waits for one of the cores that large reads share. */
+    /** Waits for one of the cores that large reads share. Long work calls it again and again, and then lets others go first. */
     void takeTurn();
 
     /** Waits for a turn at a little work that needs no counter. Those who have waited for the same merge all come to it at once. */
     default void takeShortTurn() {}
+
+    /** Names how the answer can go on with next to no heap, which a slow reader's may have to. */
+    default void offerToShrink(Runnable shrink) {}
 
     /** Counts a look-up of so many keys that the analyst chose against her token's limits, which may make it wait. */
     default void admitLookUp(int keys) {}

@@ -97,9 +97,12 @@ class SlowFollowersTest {
         for (int tick = 0; tick < seconds * TICKS_A_SECOND; tick++) {
             clock.advanceMillis(1000 / TICKS_A_SECOND);
             if (tick % (TICKS_A_SECOND / 2) == 0) {
-                followers.observe(isSilent ? Map.of("prompt", new FollowerLag(loggedBytes, 0)) : Map.of(
-                        "slow", new FollowerLag(doneBytes, loggedBytes - doneBytes),
-                        "prompt", new FollowerLag(loggedBytes, 0)));
+                followers.observe(
+                        isSilent
+                                ? Map.of("prompt", new FollowerLag(loggedBytes, 0))
+                                : Map.of(
+                                        "slow", new FollowerLag(doneBytes, loggedBytes - doneBytes),
+                                        "prompt", new FollowerLag(loggedBytes, 0)));
             }
             if (followers.admit(BATCH_BYTES)) {
                 admitted++;

@@ -20,8 +20,16 @@ class BatchLimitsTest {
         Rig ratis = Rig.ratis(root);
         AtomicBoolean isSlow = new AtomicBoolean();
         Executor late = ratis.env().after(TestGroup.TUNING.patience().plusSeconds(1));
-        var rig = new Rig(ratis.env(), root, (disk, peers, copier, tuning) ->
-                ratis.hosts().start(disk, new SlowAnswers(peers, (method, _) -> isSlow.get() && method == PeerMethod.RAFT_APPEND, late), copier, tuning));
+        var rig = new Rig(
+                ratis.env(),
+                root,
+                (disk, peers, copier, tuning) -> ratis.hosts()
+                        .start(
+                                disk,
+                                new SlowAnswers(
+                                        peers, (method, _) -> isSlow.get() && method == PeerMethod.RAFT_APPEND, late),
+                                copier,
+                                tuning));
         try (var group = new TestGroup(rig, "a", "b").startAll()) {
             group.assertNothingLost();
             isSlow.set(true);

@@ -1,21 +1,19 @@
 package hushcount.server.raft.run;
 
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.concurrent.CompletableFuture;
-import hushcount.rpc.RpcHandler;
-import hushcount.server.peer.Peers;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import hushcount.server.view.ManualClock;
+import hushcount.rpc.RpcHandler;
+import hushcount.server.peer.Peers;
 import hushcount.server.raft.Tuning;
 import hushcount.server.raft.host.Rig;
-import hushcount.server.raft.host.SlowAnswers;
 import hushcount.server.raft.host.TestGroup;
+import hushcount.server.view.ManualClock;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -47,14 +45,21 @@ class RoundTripsTest {
         Rig ratis = Rig.ratis(root);
         AtomicReference<String> slow = new AtomicReference<>("");
         Executor queue = ratis.env().after(Duration.ofMillis(600));
-        var rig = new Rig(ratis.env(), root, (disk, peers, copier, tuning) ->
-                ratis.hosts().start(disk, new Congested(peers, slow, queue), copier, tuning));
+        var rig = new Rig(
+                ratis.env(),
+                root,
+                (disk, peers, copier, tuning) ->
+                        ratis.hosts().start(disk, new Congested(peers, slow, queue), copier, tuning));
         try (var group = new TestGroup(rig, "a", "b", "c")) {
             group.tuning = new Tuning(Duration.ofSeconds(1), 256 << 10, Duration.ZERO);
             group.startAll().assertNothingLost();
 
             slow.set(group.leader());
-            group.await("another leader", () -> group.currentLeader().filter(node -> !node.equals(slow.get())).isPresent());
+            group.await(
+                    "another leader",
+                    () -> group.currentLeader()
+                            .filter(node -> !node.equals(slow.get()))
+                            .isPresent());
             slow.set("");
             group.assertNothingLost();
         }
@@ -84,5 +89,4 @@ class RoundTripsTest {
         }
         assertThat(trips.isFar("b", 1)).isFalse();
     }
-
 }
