@@ -25,7 +25,7 @@
 | Risers | 2,828; 3,630 | 1,535; 919 | 1,031; 631 |
 | Look-ups | 1,862; 3,024 | 3,919; 319 | 1,751; 421 |
 
-**What is left.** Floods still delay verdicts. In a run with priorities, at a load of 220, they fell 20 s behind beside look-ups. Reads get their half of a core even when ingest needs more than the rest, and their work on the counters' and the connections' threads is charged at a flat 30 µs.
-The share should shrink while verdicts wait. Threads of a lower priority for floods would need no privilege, and were not built either.
+**After 4.0.0.** Floods still delayed verdicts. In a run with priorities, at a load of 220, they fell 20 s behind beside look-ups. Reads got their half of a core even when ingest needed more than the rest.
+They now get an eighth, for 10 s after a ledger that the node leads has given no prompt verdict for a second. Its effect on the waits has not been measured.
 
-**Tests.** `ChartsTest`, `ReadPaceTest` and `TurnsTest`. Only the benchmark shows the open part.
+**Tests.** `ChartsTest`, `ReadPaceTest` and `TurnsTest`. Only the benchmark shows the waits.

@@ -6,6 +6,7 @@
 
 **Cause.** For each listed key, the scope first sought one track of hers among all of the label's.
 
-**Fix.** `KeyJudge` first seeks one that is not hers, which is nearly always the first. It keeps the answer for the label's other regions. A read's turn still has no deadline.
+**Fix.** `KeyJudge` first seeks one that is not hers, which is nearly always the first. It keeps the answer for the label's other regions. After 2 s, a read that goes on to its next page lets the waiting ones go first.
+A caller's leaving shows only at the next write, since HTTP/1.1 cannot tell it from a half-closed connection.
 
 **Test.** `KeyJudgeTest`.

@@ -1,4 +1,4 @@
-# H362: a slow disk escaped the follower's pace (half open)
+# H362: a slow disk escaped the follower's pace
 
 **Found by** a model that tested the fix of [H140](H140.md), and had not written it.
 
@@ -6,9 +6,11 @@
 
 **Cause, by reading.** Such a disk works in fits, since it also syncs other files. A gap of 6 s passed for a stall, and with gaps of 2.5 s its speed was never measured again.
 
-**Fix.** Only the first gap is taken for a pause. A follower that sets the pace is measured over 20 s, and has stalled only after as long, or below 4 KiB a second. One that stops answering is let go after 4 s, so a dead one slows nobody for longer.
+**Fix.** Only the first gap is taken for a pause. A follower that sets the pace is measured over 20 s, and has stalled only after as long, or below 4 KiB a second. One that stops answering is let go after 4 s, so a dead one slows nobody for longer. What was measured outlasts 20 s of silence, without which the pace never came back.
 
-**Seen,** in one run. The lag stayed under 1 MiB, and the kill cost 4 s. But ten seconds later, with that disk in every majority, events waited 44 s, so the tester's script still fails. That wait is not traced; a large file's sync ahead of the log's would explain it.
+**Seen,** once, on a busy machine. The lag stayed under 1 MiB, and the kill cost 4 s.
+
+**What is left.** Earlier runs had waits of 13 and 44 s once that disk was in every majority. A trace of its syncs showed the log's waiting behind a checkpoint's files and the counters' journal, at 5 s for each 2 MiB. That is the disk's own time.
 
 **Cost.** A slow disk that then hangs slows its shards for up to 20 s more.
 

@@ -9,6 +9,7 @@ import hushcount.server.store.Directories;
 import hushcount.server.store.DiskGuard;
 import hushcount.server.store.FileCopier;
 import hushcount.server.view.ClusterView;
+import hushcount.server.view.Roster;
 import hushcount.server.view.StoredCatalogue;
 import hushcount.server.view.View;
 import hushcount.server.view.Worker;
@@ -18,7 +19,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -65,9 +65,10 @@ public final class SharedFiles implements LocalFiles, AutoCloseable {
         RELEASES
     }
 
-    /** How the search for a file has ended, from worst to best. */
+    /** How the search for a file has ended. */
     private enum Search {
         NOT_FOUND,
+        NO_ANSWER,
         NOT_COPIED,
         HERE
     }
@@ -260,16 +261,24 @@ public final class SharedFiles implements LocalFiles, AutoCloseable {
         }
     }
 
+    /** Most of the controller's nodes had the file, so it is not given up until most have said that they lack it. */
     private Search fetchFromAny(View view, String id, Need need) {
-        Search best = Search.NOT_FOUND;
-        for (String node :
-                FileSources.toAsk(view.topology().roster(), peers.self(), misses.getOrDefault(id, 0), env.random())) {
-            best = Collections.max(List.of(best, fetch(id, node, need)));
-            if (best == Search.HERE) {
-                break;
+        Roster roster = view.topology().roster();
+        Map<String, Search> answers = new HashMap<>(Map.of(peers.self(), Search.NOT_FOUND));
+        for (String node : FileSources.toAsk(roster, peers.self(), misses.getOrDefault(id, 0), env.random())) {
+            answers.put(node, fetch(id, node, need));
+            if (answers.get(node) == Search.HERE) {
+                return Search.HERE;
             }
         }
-        return best;
+        if (answers.containsValue(Search.NOT_COPIED)) {
+            return Search.NOT_COPIED;
+        }
+        List<String> keepers = roster.controller().members();
+        long denials = keepers.stream()
+                .filter(node -> answers.get(node) == Search.NOT_FOUND)
+                .count();
+        return 2 * denials > keepers.size() ? Search.NOT_FOUND : Search.NO_ANSWER;
     }
 
     private void noteWhether(boolean isHere, String id) {
@@ -351,6 +360,7 @@ public final class SharedFiles implements LocalFiles, AutoCloseable {
             try {
                 copier.fetch(node, KIND, id, folder, bytes -> {
                     isOffered.set(true);
+                    lost.remove(id);
                     return fits(bytes, need);
                 });
                 Optional<CheckedFile> sound = openIfSound(folder.resolve(id), id);
@@ -363,7 +373,7 @@ public final class SharedFiles implements LocalFiles, AutoCloseable {
             }
         } catch (IOException e) {
             LOG.debug("The shared file {} did not come from {}", id, node, e);
-            return isOffered.get() ? Search.NOT_COPIED : Search.NOT_FOUND;
+            return isOffered.get() ? Search.NOT_COPIED : FileCopier.isDenial(e) ? Search.NOT_FOUND : Search.NO_ANSWER;
         }
     }
 

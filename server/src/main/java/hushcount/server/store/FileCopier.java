@@ -163,6 +163,12 @@ public final class FileCopier implements AutoCloseable {
         }
     }
 
+    /** Whether a fetch failed because the node has nothing to offer, and not because it is silent or busy. */
+    public static boolean isDenial(IOException failure) {
+        return RpcException.is(RpcException.Kind.REMOTE, Objects.requireNonNullElse(failure.getCause(), failure))
+                && !String.valueOf(failure.getMessage()).contains(FileLender.TOO_MANY_BORROWERS);
+    }
+
     /** Since the node started. */
     public long fetchedBytes() {
         return fetchedBytes.sum();

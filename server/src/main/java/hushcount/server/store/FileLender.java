@@ -24,6 +24,8 @@ import java.util.concurrent.Semaphore;
 
 /** The serving end of {@link FileCopier}. A loan holds its files open, so that deleting them does not break a copy. */
 final class FileLender implements AutoCloseable {
+    static final String TOO_MANY_BORROWERS = " nodes are already copying that from this node";
+
     private static final int PIECE_BYTES = 1 << 20;
     private static final int MOST_LOANS = 32;
     private static final int THREADS = 4;
@@ -117,7 +119,7 @@ final class FileLender implements AutoCloseable {
                 .filter(other -> other.offer.equals(loan.offer))
                 .count();
         if (borrowers >= loan.offer.mostBorrowers()) {
-            throw new IOException(borrowers + " nodes are already copying that from this node");
+            throw new IOException(borrowers + TOO_MANY_BORROWERS);
         }
         if (!freeLoans.tryAcquire()) {
             throw new IOException("this node is already serving " + MOST_LOANS + " copies");

@@ -13,6 +13,7 @@ import hushcount.server.admin.PriceCheck;
 import hushcount.server.catalogue.SharedFiles.Need;
 import hushcount.server.control.PaperCluster;
 import hushcount.server.identity.NodeAddress;
+import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
 import hushcount.server.store.Directories;
 import hushcount.server.store.DiskGuard;
@@ -144,6 +145,23 @@ class SharedFilesTest extends StagedViews {
         assertThatThrownBy(() -> holder.copyTo("n2", id, Need.READS).join()).hasMessageContaining("could not copy");
         holder.copyTo("n2", id, Need.RELEASES).join();
         assertThat(taker.content(id)).isPresent();
+    }
+
+    @Test
+    void aFileIsNotLostWhileThoseWhoHadItAreSilent() throws IOException {
+        String nowhere = "0".repeat(64);
+        AtomicLong searches = new AtomicLong();
+        network.join("n3").register(PeerMethod.OPEN_FILES, _ -> {
+            searches.incrementAndGet();
+            throw new IllegalStateException("there is no such file");
+        });
+        name(nowhere);
+        SharedFiles seeker = start("n2");
+        Eventually.await("a whole search", () -> searches.get() > 1);
+        assertThat(seeker.isLost(nowhere)).isFalse();
+
+        start("n1");
+        Eventually.await("the controller's node has denied it", () -> seeker.isLost(nowhere));
     }
 
     @Test

@@ -120,7 +120,7 @@ public final class Planner {
 
     private Optional<ControllerState> plan(List<String> controllerMembers) {
         Topology old = state.topology();
-        List<LedgerShard> ledgers = ledgers();
+        List<LedgerShard> ledgers = new SharedFileCopies(state, nodeReports).withoutHastyMoves(ledgers());
         List<Placement> counters = new CounterPlanner(state, nodeReports, pool).next();
         Placement controller = controller(controllerMembers);
         Policy policy = state.policy();

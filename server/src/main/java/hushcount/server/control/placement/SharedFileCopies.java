@@ -3,6 +3,8 @@ package hushcount.server.control.placement;
 import hushcount.server.control.reports.NodeReports;
 import hushcount.server.control.state.ControllerState;
 import hushcount.server.identity.NodeAddress;
+import hushcount.server.view.LedgerShard;
+import hushcount.server.view.Placement;
 import hushcount.server.view.Roster;
 import hushcount.server.view.StoredCatalogue;
 import java.util.List;
@@ -41,6 +43,31 @@ public record SharedFileCopies(ControllerState state, NodeReports nodeReports) {
         return !state.isGivenUp(node)
                 && state.view().sharedFiles().stream()
                         .anyMatch(file -> nodeReports.up(node) ? has(node, file) && !isSafe(file) : !isAnywhere(file));
+    }
+
+    /** A node without the plans' files cannot lead, so a ledger's move must leave it two that have them, or as many as before. */
+    List<LedgerShard> withoutHastyMoves(List<LedgerShard> planned) {
+        return planned.stream()
+                .map(shard -> isHasty(shard)
+                        ? shard.with(Placement.on(shard.placement().members()))
+                        : shard)
+                .toList();
+    }
+
+    private boolean isHasty(LedgerShard shard) {
+        Placement move = shard.placement();
+        return !move.arriving().isEmpty()
+                && couldLead(move.target()) < Math.min(2, couldLead(move.members()))
+                // The group may have committed one that is under way.
+                && state.topology().ledgers().stream()
+                        .noneMatch(
+                                old -> old.id() == shard.id() && old.placement().equals(move));
+    }
+
+    private long couldLead(List<String> nodes) {
+        return nodes.stream()
+                .filter(node -> state.view().filesOfPlans().allMatch(file -> has(node, file)))
+                .count();
     }
 
     private boolean isSafe(String file) {

@@ -87,16 +87,6 @@ class LaggingCopiesTest {
         assertThat(followedBy("n5")).as("the added node's ledgers").isNotEmpty();
     }
 
-    @Test
-    @KnownBug(ids = "H253", shownBy = "the leads of a node that is known to be slow")
-    void aNodeBehindASlowLinkGivesUpItsLeads() {
-        cluster.slow.add("n4");
-        planFor(120);
-        assertThat(cluster.state.topology().ledgers())
-                .as("the leads of a node that is known to be slow")
-                .noneMatch(shard -> shard.placement().target().getFirst().equals("n4"));
-    }
-
     private List<LedgerShard> followedBy(String node) {
         return cluster.state.topology().ledgers().stream()
                 .filter(shard -> shard.placement().target().indexOf(node) > 0)

@@ -6,6 +6,7 @@ import hushcount.server.admin.AdminRequest;
 import hushcount.server.admin.Status.NodeStatus;
 import hushcount.server.control.PaperCluster;
 import hushcount.server.control.status.Diagnosis;
+import hushcount.server.view.Day;
 import hushcount.server.view.StoredCatalogue;
 import java.time.Instant;
 import java.util.List;
@@ -44,6 +45,28 @@ class SharedFileCopiesTest {
         cluster.withoutSharedFiles.remove("n3");
         cluster.settle();
         assertThat(isMember("n1")).isFalse();
+    }
+
+    @Test
+    void noLedgerLeavesTheNodesThatHaveTheDaysCatalogue() {
+        Day today = cluster.state.schedule().days().getLast();
+        cluster.commit(cluster.state.with(cluster.state
+                .schedule()
+                .with(new Day(today.plan().withCatalogue("file"), today.lateness(), today.earliness(), false, null))));
+        long held = ledgersOn("n1");
+        cluster.order(new AdminRequest.Drain("n1"));
+        cluster.settle();
+        assertThat(ledgersOn("n1")).isPositive().isEqualTo(held);
+
+        cluster.withoutSharedFiles.clear();
+        cluster.settle();
+        assertThat(isMember("n1")).isFalse();
+    }
+
+    private long ledgersOn(String node) {
+        return cluster.state.topology().ledgers().stream()
+                .filter(shard -> shard.placement().heldBy(node))
+                .count();
     }
 
     @Test
