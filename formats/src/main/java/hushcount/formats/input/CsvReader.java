@@ -22,8 +22,6 @@ import org.jspecify.annotations.Nullable;
  * any case. A later header replaces the first. A CSV library would let one unclosed quote swallow the rows after it.
  */
 final class CsvReader implements EventReader {
-    private static final int ROWS_THAT_SHOW_THE_WIDTH = 16;
-    /** Short enough that rows which wait behind a stray quote do not turn late unseen. */
     private static final Duration FOR_OPEN_QUOTE = Duration.ofSeconds(30);
 
     private static final Pattern YEAR_OR_TIMESTAMP = Pattern.compile("[0-9]{4}");
