@@ -8,7 +8,6 @@ import hushcount.cli.api.Api;
 import hushcount.cli.e2e.Drill;
 import hushcount.cli.e2e.Play;
 import hushcount.cli.local.LocalNode;
-import hushcount.fixtures.Eventually;
 import hushcount.fixtures.KnownBug;
 import hushcount.fixtures.Lengthy;
 import hushcount.fixtures.LoopDisk;
@@ -145,14 +144,19 @@ class CrowdedNodeIT {
     }
 
     @Test
-    @KnownBug(ids = "O262", shownBy = "a whole day taken for damaged", byChance = true)
     void aLackOfFileDescriptorsIsNoDamage() throws IOException {
         drill.playMinute();
         drill.publishUntil(START.plus(Duration.ofDays(1)));
         drill.awaitSettled();
         LocalNode node = drill.node("n1");
         LoopDisk.run("prlimit --nofile=3: --pid " + node.pid());
-        assertThat(Eventually.holdsWithin(ofMinutes(1), () -> Drill.hasLogged(node, "is damaged")))
+        drill.await(
+                "a failed scrub",
+                () -> Drill.hasLogged(node, "cannot be opened") || Drill.hasLogged(node, "is damaged"));
+        LoopDisk.run("prlimit --nofile=1000: --pid " + node.pid());
+        drill.awaitStatus(
+                "healing", status -> status.settled() && status.problems().isEmpty());
+        assertThat(Drill.hasLogged(node, "is damaged"))
                 .as("a whole day taken for damaged")
                 .isFalse();
     }

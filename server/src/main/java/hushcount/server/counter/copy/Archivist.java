@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The care of one shard's closed days: archiving, retention, scrubbing and repair. For one thread of the node. */
 public final class Archivist {
@@ -50,13 +51,22 @@ public final class Archivist {
         store.unconfirmedClosings(view).forEach(store::confirm);
     }
 
-    /** The closed days that must come from a peer, newest first. */
+    /** The closed days that must come from a peer, newest first, and then those whose files do not open. */
     public List<Integer> missingDays(View view) {
-        return store.missingDays(view).stream().filter(copy::isPast).toList();
+        return Stream.concat(
+                        store.missingDays(view).stream(),
+                        store.unopenedDays().stream()
+                                .filter(day -> view.newestOf(day).isPresent()))
+                .filter(copy::isPast)
+                .toList();
     }
 
     public void repair(View view, int day, PeerFiles peers) throws IOException {
-        if (!store.missingDays(view).contains(day)) {
+        if (store.unopenedDays().contains(day)) {
+            // The next round of scrubbing may be hours away.
+            scrub(view, day);
+        }
+        if (!missingDays(view).contains(day)) {
             return;
         }
         try {
@@ -86,7 +96,10 @@ public final class Archivist {
                 store.noteSoundArchive(day);
             }
             return PeerFiles.bytesOf(store, day);
-        } catch (IOException | DamageException | InternalError e) {
+        } catch (IOException e) {
+            store.noteFailedOpen(day, e);
+            return 0;
+        } catch (DamageException | InternalError e) {
             store.noteDamage(day, e);
             return 0;
         }

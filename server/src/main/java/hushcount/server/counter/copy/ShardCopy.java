@@ -200,7 +200,7 @@ public final class ShardCopy {
                 store.archivedDays().tailSet(view.schedule().firstRetainedDay()).stream()
                         .anyMatch(day -> view.newestOf(day).isEmpty()),
                 store.lacksDisk() && !(current && missing.isEmpty()),
-                trouble == null ? store.saveFailure() : trouble);
+                trouble == null ? store.trouble() : trouble);
     }
 
     /** Where the ledgers' streams stood at the end of the newest agreed minute, if this copy can vouch. */

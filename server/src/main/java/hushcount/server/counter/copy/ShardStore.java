@@ -25,6 +25,7 @@ import hushcount.server.view.Day;
 import hushcount.server.view.Publication;
 import hushcount.server.view.View;
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Collection;
@@ -32,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -70,6 +72,8 @@ public final class ShardStore implements AutoCloseable {
     private final Map<Integer, End> archivedEnds = new ConcurrentHashMap<>();
 
     private final Set<Integer> damaged = ConcurrentHashMap.newKeySet();
+    /** The days whose archives could not be opened, which says nothing about their bytes. With the system's reason. */
+    private final Map<Integer, String> unopened = new ConcurrentHashMap<>();
     /** The days whose archives this process has read whole. A restart forgets which are damaged. */
     private final Set<Integer> checked = ConcurrentHashMap.newKeySet();
 
@@ -151,9 +155,31 @@ public final class ShardStore implements AutoCloseable {
 
     /** Has the day replaced by a sound copy. Until then its sound parts are still read. */
     public void noteDamage(int day, Throwable cause) {
+        unopened.remove(day);
         if (damaged.add(day)) {
             LOG.warn("Counter shard {} of {} is damaged: {}", shard, Minutes.formatDay(day), cause.toString());
         }
+    }
+
+    /** Only a file that is gone counts as lost. Other failures may pass, as a lack of file descriptors does. */
+    void noteFailedOpen(int day, IOException failure) {
+        if (failure instanceof NoSuchFileException) {
+            noteDamage(day, failure);
+        } else if (archived.contains(day) && unopened.put(day, reasonOf(failure)) == null) {
+            LOG.warn("Counter shard {} of {} cannot be opened: {}", shard, Minutes.formatDay(day), failure.toString());
+        }
+    }
+
+    /** Without the file's name, so that {@code status} needs one line for all shards. */
+    private static String reasonOf(IOException failure) {
+        return failure instanceof FileSystemException refusal
+                ? Objects.requireNonNullElse(
+                        refusal.getReason(), refusal.getClass().getSimpleName())
+                : String.valueOf(failure.getMessage());
+    }
+
+    Set<Integer> unopenedDays() {
+        return unopened.keySet();
     }
 
     /** Saves every published minute, the oldest day first. */
@@ -259,6 +285,7 @@ public final class ShardStore implements AutoCloseable {
     /** An error in reading may pass, and an operator may put a sound file back. */
     void noteSoundArchive(int day) {
         checked.add(day);
+        unopened.remove(day);
         if (damaged.remove(day)) {
             openArchives.forget(directory.archive(day));
         }
@@ -267,6 +294,16 @@ public final class ShardStore implements AutoCloseable {
     @Nullable
     String saveFailure() {
         return saveFailure;
+    }
+
+    /** In words for the operator. */
+    @Nullable
+    String trouble() {
+        return Optional.ofNullable(saveFailure)
+                .or(() -> unopened.values().stream()
+                        .findAny()
+                        .map(reason -> "it cannot open a closed day's file (" + reason + ")"))
+                .orElse(null);
     }
 
     /** Whether the last file that a peer offered did not fit. */
@@ -294,13 +331,16 @@ public final class ShardStore implements AutoCloseable {
             return inMemory.compare(closing.minute(), closing.digests().get(shard)) == Match.SAME;
         }
         try {
-            return archived.contains(day)
-                    && !damaged.contains(day)
+            return hasUsableArchive(day)
                     && (endOf(closing).equals(archivedEnds.get(day))
                             || Match.of(archive(day).commit(), closing) == Match.SAME);
         } catch (IOException | DamageException | InternalError unreadable) {
             return false;
         }
+    }
+
+    private boolean hasUsableArchive(int day) {
+        return archived.contains(day) && !damaged.contains(day) && !unopened.containsKey(day);
     }
 
     /** The missing days that were not given up. */
@@ -328,20 +368,20 @@ public final class ShardStore implements AutoCloseable {
         return closings(view)
                 .filter(closing -> {
                     int day = Minutes.day(closing.minute());
-                    return archived.contains(day)
-                            && !damaged.contains(day)
-                            && !endOf(closing).equals(archivedEnds.get(day));
+                    return hasUsableArchive(day) && !endOf(closing).equals(archivedEnds.get(day));
                 })
                 .toList();
     }
 
-    /** Reads no more than the archive's headers, and leaves it confirmed or damaged. */
+    /** Reads no more than the archive's headers, and leaves it confirmed, damaged or unopened. */
     synchronized void confirm(Publication closing) {
         int day = Minutes.day(closing.minute());
         try (Archive archive = Archive.open(directory.archive(day))) {
             Match.require(requireOwn(archive.contents(), day).commit(), closing);
             archivedEnds.put(day, endOf(closing));
-        } catch (IOException | DamageException | InternalError e) {
+        } catch (IOException e) {
+            noteFailedOpen(day, e);
+        } catch (DamageException | InternalError e) {
             noteDamage(day, e);
         }
     }
@@ -536,6 +576,7 @@ public final class ShardStore implements AutoCloseable {
 
     private void replace(int day, @Nullable LiveDay fresh) {
         LiveDay old = fresh == null ? live.remove(day) : live.put(day, fresh);
+        unopened.remove(day);
         damaged.remove(day);
         if (old != null) {
             old.close();

@@ -164,6 +164,9 @@ public final class DayLog implements AutoCloseable {
         long size = known.file().byteSize();
         try (FileChannel channel = FileChannel.open(path);
                 Arena scratch = Arena.ofConfined()) {
+            if (channel.size() < size) {
+                throw new DamageException(path + " was cut short");
+            }
             DayContents found = DayContents.scan(channel.map(FileChannel.MapMode.READ_ONLY, 0, size, scratch), false)
                     .filter(scanned -> scanned.file().byteSize() == size)
                     .orElseThrow(() -> new DamageException(path + " has lost checkpoints"));
