@@ -1,5 +1,6 @@
 package hushcount.server.control.placement;
 
+import hushcount.server.admin.LedgerTrouble;
 import hushcount.server.admin.NodeReport.LedgerCopy;
 import hushcount.server.admin.Space;
 import hushcount.server.control.placement.Mover.Cargo;
@@ -177,6 +178,7 @@ public final class Planner {
         }
         shards.replaceAll(shard -> mayMove(shard) ? shard.with(mover.repair(shard.placement(), cargo(shard))) : shard);
         shards.replaceAll(shard -> mayRelieve(shard) ? replaceLaggard(shard, mover) : shard);
+        shards.replaceAll(shard -> mayRelieve(shard) ? replaceUnloaded(shard, mover) : shard);
         shards.replaceAll(shard -> mayRelieve(shard)
                 ? shard.with(
                         mover.relieve(shard.placement(), cargo(shard), pool.forecast()::staysShortOfDiskForLedgers))
@@ -200,6 +202,17 @@ public final class Planner {
                 cargo(shard),
                 node -> nodeReports.staysBehind(node, shard)
                         && nodeReports.behindIn(shard).size() == 1));
+    }
+
+    /** Such a copy never becomes ready, so no balancing would move it. */
+    private LedgerShard replaceUnloaded(LedgerShard shard, Mover mover) {
+        return shard.with(mover.relieve(
+                shard.placement(),
+                cargo(shard),
+                node -> nodeReports
+                        .ledger(node, shard.id())
+                        .filter(copy -> copy.has(LedgerTrouble.Reason.LACKS_MEMORY_TO_LOAD))
+                        .isPresent()));
     }
 
     /** A node goes on reporting a copy for a moment after its move has ended. */

@@ -78,7 +78,6 @@ class LaggingCopiesTest {
     }
 
     @Test
-    @KnownBug(ids = "H261", shownBy = "the added node's ledgers")
     void anAddedNodeTakesCopiesThatLackTheMemoryToLoad() {
         cluster.gated.addAll(List.of("n3", "n4"));
         cluster.gated.forEach(node -> cluster.spareMemory.put(node, 0L));
