@@ -89,11 +89,7 @@ public final class AdminCommand {
                     @Nullable
                     Duration patience)
             throws IOException {
-        Membership membership = new Membership(connection);
-        List<String> leaving = membership.drain(nodes, allBut);
-        if (patience != null) {
-            membership.awaitGone(leaving, patience);
-        }
+        new Membership(connection).drain(nodes, allBut, patience);
     }
 
     @Command(

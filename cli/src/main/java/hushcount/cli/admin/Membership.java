@@ -16,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -39,6 +40,7 @@ final class Membership {
     private void askCluster() {
         Status status = api.status();
         clusterId = status.cluster();
+        members.clear();
         status.nodes().forEach(node -> members.add(new NodeAddress(node.id(), node.host(), node.port(), node.zone())));
     }
 
@@ -118,14 +120,62 @@ final class Membership {
                 node.host());
     }
 
-    /** Each node is an id or a host. With {@code allBut}, they are those that stay. Returns the ids that leave. */
-    List<String> drain(List<String> named, boolean allBut) throws IOException {
+    /**
+     * Each node is an id or a host. With {@code allBut}, they are those that stay, and a machine that joins during the wait must leave too.
+     *
+     * @param patience null for no wait
+     */
+    void drain(List<String> named, boolean allBut, @Nullable Duration patience) throws IOException {
         askCluster();
+        Set<String> leaving = new LinkedHashSet<>(startDrains(named, allBut));
+        refreshJoinSecret();
+        if (patience == null) {
+            return;
+        }
+        Deadline deadline = Deadline.after(patience);
+        while (!haveLeft(leaving, allBut ? named : null)) {
+            if (deadline.passed()) {
+                throw new Failure("the drain has not ended within " + Durations.format(patience)
+                        + ", and goes on. 'hushcount status' says what it waits for.");
+            }
+        }
+        System.out.println(
+                leaving.isEmpty() ? "No node is to leave." : String.join(", ", leaving) + " can be stopped.");
+    }
+
+    /** If those that stay are given, it first drains any newcomer that is not among them, and adds it to the leaving. */
+    private boolean haveLeft(Set<String> leaving, @Nullable List<String> staying) throws IOException {
+        Deadline.sleep(AdminCommand.POLL_PAUSE);
+        try {
+            askCluster();
+            if (staying != null && !leaving.containsAll(allBut(staying))) {
+                members.removeIf(member -> leaving.contains(member.id()));
+                for (String newcomer : allBut(staying)) {
+                    startDrain(newcomer);
+                    leaving.add(newcomer);
+                }
+                return false;
+            }
+            return members.stream().noneMatch(member -> leaving.contains(member.id()));
+        } catch (Failure e) {
+            if (!e.mayPass()) {
+                throw e;
+            }
+            return false;
+        }
+    }
+
+    private List<String> allBut(List<String> named) {
+        return members.stream()
+                .filter(member -> named.stream().noneMatch(name -> isNamed(member, name)))
+                .map(NodeAddress::id)
+                .toList();
+    }
+
+    /** Returns the ids that leave. */
+    private List<String> startDrains(List<String> named, boolean allBut) throws IOException {
         List<String> leaving = allBut
-                ? members.stream()
-                        .filter(member -> named.stream().noneMatch(name -> isNamed(member, name)))
-                        .map(NodeAddress::id)
-                        .toList()
+                ? allBut(named)
                 : named.stream().map(this::idOf).distinct().toList();
         if (leaving.size() > 1 && members.size() - leaving.size() < LEAST_NODES_AFTER_DRAIN) {
             throw new Failure("a drain must leave three nodes, and this one would leave "
@@ -137,30 +187,11 @@ final class Membership {
         return leaving;
     }
 
-    void awaitGone(List<String> nodes, Duration patience) {
-        if (!Deadline.after(patience).await(() -> haveLeft(nodes))) {
-            throw new Failure("the drain has not ended within " + Durations.format(patience)
-                    + ", and goes on. 'hushcount status' says what it waits for.");
-        }
-        System.out.println(nodes.isEmpty() ? "No node is to leave." : String.join(", ", nodes) + " can be stopped.");
-    }
-
-    private boolean haveLeft(List<String> nodes) {
-        Deadline.sleep(AdminCommand.POLL_PAUSE);
-        try {
-            return api.status().nodes().stream().noneMatch(node -> nodes.contains(node.id()));
-        } catch (Failure e) {
-            if (!e.mayPass()) {
-                throw e;
-            }
-            return false;
-        }
-    }
-
     void revoke(List<String> named, SecretChange change) throws IOException {
         var _ = givenDirectory().authority();
         SecretChange.distrustUnfinished(givenDirectory());
-        drain(named, false);
+        askCluster();
+        startDrains(named, false);
         System.out.println("Stop those nodes now, so that they do not get the new secret.");
         change.run(api, directory(), members);
     }
@@ -214,6 +245,16 @@ final class Membership {
         }
         join("replace " + old, List.of(host), chosenId);
         startDrain(old);
+        refreshJoinSecret();
+    }
+
+    /** A new machine finds the cluster only through the members that its file names, and all of those may leave. */
+    private void refreshJoinSecret() throws IOException {
+        if (connection.dir() != null && directory().nameInJoinSecret(members)) {
+            System.out.printf(
+                    "%s now names the nodes that stay. Give it to every node that runs with --join, and to new ones.%n",
+                    directory().joinSecretFile());
+        }
     }
 
     /** Does without the cluster if need be, since expired certificates keep it from answering. */

@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import picocli.CommandLine.Option;
 
 /** Replaces the join secret: it writes a new one, waits until the nodes have it, and then has the cluster refuse all older ones. */
@@ -37,7 +38,7 @@ final class SecretChange {
         if (distrustUnfinished(directory)) {
             System.out.println("An earlier change was not finished. Its secret is replaced too.");
         }
-        write(directory, members);
+        write(api, directory, members);
         PrivateFiles.write(directory.admin().resolve(UNFINISHED), "");
         resume(api, directory);
     }
@@ -65,7 +66,7 @@ final class SecretChange {
         return Files.deleteIfExists(directory.admin().resolve(UNFINISHED));
     }
 
-    private static void write(ClusterDirectory directory, List<NodeAddress> members) throws IOException {
+    private static void write(Api api, ClusterDirectory directory, List<NodeAddress> members) throws IOException {
         if (directory.authority().forbidsDelegates()) {
             Path trusted = Access.caFile(directory.root());
             directory.authority().allowDelegatesIn(trusted);
@@ -74,7 +75,11 @@ final class SecretChange {
         }
         // Certificates are dated to the second, and the cluster tells secrets apart by their dates.
         Deadline.sleep(Duration.ofSeconds(1));
-        directory.writeJoinSecret(members);
+        // This machine's clock may be wrong.
+        Instant agreed = directory.template().genesis().onTestClock()
+                ? null
+                : api.status().clock();
+        directory.writeJoinSecret(members, Objects.requireNonNullElseGet(agreed, Instant::now));
     }
 
     private void retire(Api api, Instant before) {

@@ -14,6 +14,7 @@ import hushcount.server.identity.Token;
 import hushcount.server.settings.Settings;
 import hushcount.server.store.Directories;
 import hushcount.server.tls.Certificates;
+import hushcount.server.tls.DelegateAuthority;
 import hushcount.wire.EventRules;
 import java.io.IOException;
 import java.net.URI;
@@ -25,6 +26,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -129,21 +131,50 @@ public record ClusterDirectory(Path root) {
         return admin().resolve("join-secret.json");
     }
 
-    /** Takes the place of any earlier one here. The cluster accepts both until the earlier is retired. */
-    public void writeJoinSecret(List<NodeAddress> members) throws IOException {
+    /** Takes the place of any earlier one here. The cluster retires secrets by their dates, so it is dated after the last, whatever the clock says. */
+    public void writeJoinSecret(List<NodeAddress> members, Instant now) throws IOException {
+        Instant date = lastSecretsDate()
+                .map(last -> last.plusSeconds(1))
+                .filter(next -> next.isAfter(now) && next.isBefore(now.plus(Certificates.BACKDATING)))
+                .orElse(now);
         NodeConfig template = template();
+        DelegateAuthority delegate = authority().delegate(date);
+        PrivateFiles.write(secretsDateFile(), delegate.written().toString());
         PrivateFiles.writeJson(
-                joinSecretFile(),
-                new JoinSecret(
-                        template.genesis(),
-                        members,
-                        template.plainHttp(),
-                        authority().delegate()));
+                joinSecretFile(), new JoinSecret(template.genesis(), members, template.plainHttp(), delegate));
+    }
+
+    /** It is noted apart, since the operator may move the secret away. 4.0.0 left no note. */
+    private Optional<Instant> lastSecretsDate() throws IOException {
+        if (Files.exists(secretsDateFile())) {
+            return Optional.of(Instant.parse(Files.readString(secretsDateFile()).strip()));
+        }
+        return Files.exists(joinSecretFile())
+                ? Optional.of(JoinSecret.read(joinSecretFile()).authority().written())
+                : Optional.empty();
+    }
+
+    private Path secretsDateFile() {
+        return admin().resolve("join-secret.date");
+    }
+
+    /** Has the join secret, if it is here, name these members. Returns whether any of them is new to it. */
+    public boolean nameInJoinSecret(List<NodeAddress> members) throws IOException {
+        if (!Files.exists(joinSecretFile())) {
+            return false;
+        }
+        JoinSecret old = JoinSecret.read(joinSecretFile());
+        if (old.members().containsAll(members)) {
+            return false;
+        }
+        PrivateFiles.writeJson(
+                joinSecretFile(), new JoinSecret(old.genesis(), members, old.plainHttp(), old.authority()));
+        return true;
     }
 
     /** For a new cluster whose nodes make their own folders. */
     public void replaceFoldersByJoinSecret() throws IOException {
-        writeJoinSecret(template().seeds());
+        writeJoinSecret(template().seeds(), Instant.now());
         Directories.deleteTree(nodesFolder());
     }
 

@@ -5,10 +5,12 @@ import hushcount.formats.Json;
 import hushcount.server.identity.Genesis;
 import hushcount.server.identity.NodeAddress;
 import hushcount.server.tls.DelegateAuthority;
+import hushcount.server.view.Roster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import tools.jackson.core.JacksonException;
 
 /**
@@ -29,5 +31,10 @@ public record JoinSecret(Genesis genesis, List<NodeAddress> members, boolean pla
         throw new Failure(
                 file
                         + " is not a join secret. 'hushcount init --join' or 'hushcount admin new-join-secret' writes one, as admin/join-secret.json.");
+    }
+
+    /** Those that may have joined since that roster was made. */
+    Stream<NodeAddress> membersUnknownTo(Roster roster) {
+        return members.stream().filter(node -> !roster.nodes().contains(node) && !roster.hasRemoved(node.id()));
     }
 }

@@ -3,20 +3,22 @@ package hushcount.cli.setup;
 import hushcount.cli.api.Failure;
 import hushcount.env.Environment;
 import hushcount.server.control.link.RosterKeeper;
-import hushcount.server.control.orders.Joins;
 import hushcount.server.identity.NodeAddress;
 import hushcount.server.identity.NodeConfig;
 import hushcount.server.identity.NodeDirectory;
 import hushcount.server.node.Node;
-import hushcount.server.store.DayKeys;
-import hushcount.server.store.Directories;
+import hushcount.server.view.Roster;
 import hushcount.server.view.Worker;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Option;
@@ -25,7 +27,6 @@ import picocli.CommandLine.Option;
 final class JoinedFolder {
     private static final Logger LOG = LoggerFactory.getLogger(JoinedFolder.class);
     private static final Duration BETWEEN_LOOKS = Duration.ofSeconds(2);
-    private static final String SET_ASIDE = "removed-";
 
     static final class Options {
         @Option(
@@ -62,21 +63,28 @@ final class JoinedFolder {
     }
 
     /** The caller holds the folder's lock. */
-    void prepare() throws IOException {
-        JoinSecret secret = JoinSecret.read(options.secret);
+    void prepare(@Nullable String bind) throws IOException {
+        Optional<Roster> removal = Optional.empty();
         if (Files.exists(directory.config())) {
-            setAsideIfRemoved(ClusterDirectory.readConfig(directory.config()));
+            NodeConfig old = ClusterDirectory.readConfig(directory.config());
+            removal = Optional.of(rosterFor(old))
+                    .filter(roster -> roster.hasRemoved(old.self().id()));
+            if (removal.isPresent()) {
+                FormerMembers.setAside(directory, old.self().id());
+            }
         }
-        eraseListenersSetAside(directory.root());
+        FormerMembers.eraseListeners(directory);
         boolean isNew = !Files.exists(directory.config());
-        NodeConfig config = isNew ? join(secret) : ClusterDirectory.readConfig(directory.config());
+        NodeConfig config = isNew
+                ? join(Objects.requireNonNullElse(bind, given.host()), removal)
+                : ClusterDirectory.readConfig(directory.config());
         NodeAddress self = config.self();
         if (!self.equals(new NodeAddress(self.id(), given.host(), given.port(), given.zone()))) {
             throw new Failure(
                     "this is node %s, whose address and zone are %s. They cannot change: give the same --address, or drain that node first."
                             .formatted(self.id(), Hosts.format(self)));
         }
-        certify(secret, config);
+        certify(config, Optional.empty());
         if (isNew) {
             PrivateFiles.writeJson(directory.config(), config);
         }
@@ -91,7 +99,7 @@ final class JoinedFolder {
                         + " has left the cluster. Start this node again, and it joins as a new member.");
             }
             try {
-                certify(JoinSecret.read(options.secret), config);
+                certify(config, node.clusterTime());
                 return BETWEEN_LOOKS;
             } catch (IOException | Failure e) {
                 LOG.warn("Keeping the certificate in use: {}", Failure.describe(e));
@@ -102,18 +110,37 @@ final class JoinedFolder {
         return watcher;
     }
 
-    private NodeConfig join(JoinSecret secret) throws IOException {
-        if (Hosts.isLoopback(given) != Hosts.isLoopback(secret.genesis().nodes().getFirst())) {
-            throw Failure.misuse("either all nodes of a cluster have loopback addresses, or none");
+    /** Begins again if the file is replaced meanwhile. */
+    private NodeConfig join(String listenOn, Optional<Roster> hint) throws IOException {
+        Optional<NodeConfig> joined = Optional.empty();
+        while (joined.isEmpty()) {
+            JoinSecret secret = JoinSecret.read(options.secret);
+            if (Hosts.isLoopback(given)
+                    != Hosts.isLoopback(secret.genesis().nodes().getFirst())) {
+                throw Failure.misuse("either all nodes of a cluster have loopback addresses, or none");
+            }
+            try (Applicant applicant = applicantWith(secret)) {
+                hint.ifPresent(applicant::consider);
+                joined = applicant.join(listenOn, () -> isCurrent(secret));
+            }
         }
-        Joins.Request address = new Joins.Request(given.host(), given.port(), given.zone());
-        try (Applicant applicant =
-                new Applicant(secret, address, directory.root().resolve("joining"))) {
-            return applicant.join();
+        return joined.get();
+    }
+
+    private boolean isCurrent(JoinSecret secret) {
+        try {
+            return JoinSecret.read(options.secret).equals(secret);
+        } catch (IOException | Failure halfWritten) {
+            return true;
         }
     }
 
-    private void certify(JoinSecret secret, NodeConfig config) throws IOException {
+    private Applicant applicantWith(JoinSecret secret) throws IOException {
+        return new Applicant(secret, given, directory.root().resolve("joining"));
+    }
+
+    private JoinSecret secretFor(NodeConfig config) throws IOException {
+        JoinSecret secret = JoinSecret.read(options.secret);
         if (!secret.genesis().clusterId().equals(config.genesis().clusterId())) {
             throw new Failure("%s is the secret of cluster %s, and %s belongs to cluster %s"
                     .formatted(
@@ -122,17 +149,23 @@ final class JoinedFolder {
                             directory.root(),
                             config.genesis().clusterId()));
         }
+        return secret;
+    }
+
+    private void certify(NodeConfig config, Optional<Instant> clusterTime) throws IOException {
         List<String> hosts = Stream.concat(
                         Stream.of(given.host()),
                         options.aliases.stream()
                                 .map(alias ->
                                         Hosts.parse("alias", alias, List.of()).host()))
                 .toList();
-        secret.authority()
+        secretFor(config)
+                .authority()
                 .issueIfDue(
                         PrivateFiles.createDirectories(directory.tls()),
                         config.self().id(),
-                        hosts);
+                        hosts,
+                        clusterTime);
     }
 
     private boolean isRemoved(NodeConfig config) throws IOException {
@@ -140,37 +173,17 @@ final class JoinedFolder {
                 .hasRemoved(config.self().id());
     }
 
-    /** A removed member's ledgers never serve again, and no erasure would find them here. Its counts stay readable. */
-    static void eraseListenersSetAside(Path root) throws IOException {
-        for (Path entry : Directories.list(root)) {
-            if (entry.getFileName().toString().startsWith(SET_ASIDE)) {
-                DayKeys.destroyBefore(entry, Integer.MAX_VALUE);
-            }
+    /** It may have been removed while it was down, with all the nodes that it knows. Then only the secret names others. */
+    private Roster rosterFor(NodeConfig config) throws IOException {
+        JoinSecret secret = secretFor(config);
+        Roster known = RosterKeeper.load(config, directory.roster());
+        if (secret.members().contains(config.self())
+                || secret.membersUnknownTo(known).findAny().isEmpty()) {
+            return known;
         }
-    }
-
-    /** Nothing is deleted, since a node that was given up may hold the last copy of a day. One that was drained has little left. */
-    private void setAsideIfRemoved(NodeConfig config) throws IOException {
-        if (!isRemoved(config)) {
-            return;
-        }
-        Path aside = Files.createTempDirectory(
-                directory.root(), SET_ASIDE + config.self().id() + "-");
-        LOG.warn(
-                "{} has left the cluster, so its files are moved to {}",
-                config.self().id(),
-                aside);
-        // The configuration goes last, so that a folder without it holds nothing of the old member.
-        for (Path path : List.of(
-                directory.data(),
-                directory.witness(),
-                directory.knownTokens(),
-                directory.startMark(),
-                directory.roster(),
-                directory.config())) {
-            if (Files.exists(path)) {
-                Directories.move(path, aside.resolve(path.getFileName()));
-            }
+        try (Applicant applicant = applicantWith(secret)) {
+            applicant.consider(known);
+            return applicant.newestRoster();
         }
     }
 }

@@ -73,7 +73,7 @@ public final class NodeCommand implements Callable<Integer> {
         try (NodeLog output = new NodeLog((LoggerContext) LoggerFactory.getILoggerFactory());
                 DirectoryLock _ = DirectoryLock.acquire(PrivateFiles.createDirectories(dir))) {
             if (joined != null) {
-                joined.prepare();
+                joined.prepare(bind);
             }
             PrivateFiles.makePrivate(directory.data());
             Node node = Node.start(directory, bind, new PrometheusRegistry());

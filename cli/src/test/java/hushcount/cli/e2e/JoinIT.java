@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import hushcount.cli.local.FreePorts;
 import hushcount.cli.setup.ClusterDirectory;
 import hushcount.cli.setup.JoinSecret;
-import hushcount.fixtures.KnownBug;
 import hushcount.fixtures.Lengthy;
 import hushcount.server.admin.Status;
 import hushcount.server.identity.Role;
@@ -106,7 +105,6 @@ class JoinIT {
     }
 
     @Test
-    @KnownBug(ids = "O260", shownBy = "the members once the drain has succeeded")
     void drainingAllButSomeNodesAlsoDrainsOneThatJoinsMeanwhile() throws IOException {
         try (Drill drill = new Drill(work, 4, Drill.EXACT, START)) {
             // The copies of n4 have nowhere to go until this ends.
@@ -126,7 +124,6 @@ class JoinIT {
     }
 
     @Test
-    @KnownBug(ids = "R260", shownBy = "the data's own disk")
     void aDrainedNodeJoinsAgainOnItsOwnDisk() throws IOException {
         try (Drill drill = new Drill(work, 3, Drill.EXACT, START)) {
             drill.run("admin", "new-join-secret").ok();
@@ -150,7 +147,6 @@ class JoinIT {
     }
 
     @Test
-    @KnownBug(ids = "H260", shownBy = "the members that a new machine asks")
     void theSecretNamesTheMachinesThatReplaceTheFirst() throws IOException {
         try (Drill drill = new Drill(work, 3, Drill.EXACT, START)) {
             drill.run("admin", "new-join-secret").ok();
@@ -162,6 +158,45 @@ class JoinIT {
                     .as("the members that a new machine asks")
                     .anyMatch(node -> node.id().equals("n4"));
         }
+    }
+
+    @Test
+    void aFleetOutlivesAllItsFirstMachines() throws IOException {
+        try (Drill drill = new Drill(work, 3, Drill.EXACT, START)) {
+            drill.run("admin", "new-join-secret").ok();
+            Path newest = new ClusterDirectory(drill.cluster.directory()).joinSecretFile();
+            Path mounted = Files.copy(newest, work.resolve("mounted.json"));
+            int port = FreePorts.find(4);
+            Cli.Run emptied = start("a", mounted, port);
+            start("b", mounted, port + 10);
+            start("c", mounted, port + 20);
+            drill.playUntilSettled(6);
+            drill.run("admin", "drain", "n1,n2,n3", "--wait", "5m").ok();
+            List.of("n1", "n2", "n3").forEach(first -> drill.node(first).kill());
+
+            emptied.process().destroyForcibly().onExit().join();
+            Cli.Run refilled = start("a on a new disk", mounted, port);
+            Cli.Run newcomer = start("d", mounted, port + 30);
+            refilled.await(() -> refilled.err().contains(" of cluster"));
+            newcomer.await(() -> newcomer.err().contains("needs a newer file"));
+            Files.copy(newest, mounted, StandardCopyOption.REPLACE_EXISTING);
+            newcomer.await(() -> newcomer.err().contains("Node n7 of cluster"));
+        }
+    }
+
+    @Test
+    void aSecretIsDatedAfterOneFromAFastClock() throws IOException {
+        Cli.in(work)
+                .run("init", "--join", "--dir", "prod", "--hosts", "127.0.0.1")
+                .ok();
+        ClusterDirectory prod = new ClusterDirectory(work.resolve("prod"));
+        prod.writeJoinSecret(List.of(), Instant.now().plusSeconds(3600));
+        Instant ahead = JoinSecret.read(prod.joinSecretFile()).authority().validFrom();
+        Files.delete(prod.joinSecretFile());
+
+        prod.writeJoinSecret(List.of(), Instant.now());
+        assertThat(JoinSecret.read(prod.joinSecretFile()).authority().validFrom())
+                .isAfter(ahead);
     }
 
     private Cli.Run start(String folder, Path secret, int port) {

@@ -20,6 +20,7 @@ import hushcount.server.store.FileIdentity;
 import hushcount.server.store.SystemCalls;
 import hushcount.server.tls.NodeCredentials;
 import hushcount.server.tls.TlsFiles;
+import hushcount.server.view.RealTime;
 import hushcount.server.view.Worker;
 import hushcount.wire.Program;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -31,9 +32,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +51,7 @@ public final class Node implements AutoCloseable {
     private final CompletableFuture<String> failure = new CompletableFuture<>();
 
     private BooleanSupplier removedEarlier = () -> false;
+    private Supplier<RealTime> realTime = () -> RealTime.UNKNOWN;
 
     private Node() {}
 
@@ -125,6 +129,7 @@ public final class Node implements AutoCloseable {
         running.keep(services::resign);
         running.keep(new Worker(Environment.SYSTEM, "data-watch", () -> watch(directory.data())))
                 .start();
+        realTime = () -> services.link.realTime(Environment.SYSTEM);
         removedEarlier = () ->
                 services.link.current() == null && services.rosters.current().hasRemoved(self.id());
         var _ = services.rosters.stopped().thenAccept(failure::complete);
@@ -168,6 +173,15 @@ public final class Node implements AutoCloseable {
 
     public void fail(String reason) {
         failure.complete(reason);
+    }
+
+    /** By its peers' clocks and its own. Empty unless most of them agree on it to a day. */
+    public Optional<Instant> clusterTime() {
+        return Optional.of(realTime.get())
+                .filter(time -> time.isKnown()
+                        && time.latestMillis() - time.earliestMillis()
+                                < Duration.ofDays(1).toMillis())
+                .map(time -> Instant.ofEpochMilli(time.earliestMillis()));
     }
 
     /** Whether it has learned that it left the cluster before this start. */

@@ -43,7 +43,7 @@ public final class Certificates {
     // The longest that Apple's systems accept from a private authority is 825 days.
     private static final Duration NODE_LIFE = Duration.ofDays(2 * 365);
     /** A machine whose clock is a day slow must still be able to connect. */
-    private static final Duration BACKDATING = Duration.ofDays(7);
+    public static final Duration BACKDATING = Duration.ofDays(7);
 
     private static final SecureRandom RANDOM = new SecureRandom();
 
@@ -92,11 +92,10 @@ public final class Certificates {
         }
     }
 
-    /** A new authority below this one, which became valid after any that was made a second earlier. */
-    public DelegateAuthority delegate() throws IOException {
+    /** A new authority below this one. Its date is kept to the second. */
+    public DelegateAuthority delegate(Instant now) throws IOException {
         try {
             KeyPair keys = newKeys();
-            Instant now = Instant.now();
             X509v3CertificateBuilder draft = draft(
                     subject(),
                     authority.getPublicKey(),

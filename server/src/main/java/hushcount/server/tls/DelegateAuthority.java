@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * An authority below the cluster's own, with which nodes sign their own certificates. It opens no backup. The cluster tells one
@@ -28,6 +29,10 @@ public record DelegateAuthority(String root, String certificate, String key) {
         return parsed().getNotBefore().toInstant();
     }
 
+    public Instant written() throws IOException {
+        return validFrom().plus(Certificates.BACKDATING);
+    }
+
     /** When the delegate in a presented chain became valid. The earliest counts, since a caller can add certificates that sign nothing. */
     public static Instant validFrom(List<X509Certificate> chain) {
         return chain.stream()
@@ -39,8 +44,17 @@ public record DelegateAuthority(String root, String certificate, String key) {
 
     /** As {@link Certificates#issue}. */
     public void issue(Path dir, String name, List<String> hosts) throws IOException {
+        issue(dir, name, hosts, Instant.now());
+    }
+
+    private void issue(Path dir, String name, List<String> hosts, Instant now) throws IOException {
+        // Peers accept any date within this authority's life, and then tell the node the time.
+        Instant plausible = Instant.ofEpochMilli(Math.clamp(
+                now.toEpochMilli(),
+                written().toEpochMilli(),
+                parsed().getNotAfter().toInstant().toEpochMilli()));
         NodeCredentials own = new Certificates(parsed(), PemFiles.parseKey(key, "the join secret"))
-                .credentials(name, hosts, Instant.now());
+                .credentials(name, hosts, plausible);
         // Written last, so that a key and certificate which a crash has left unmatched are replaced.
         Files.deleteIfExists(receipt(dir));
         PemFiles.writeText(dir.resolve(TlsFiles.AUTHORITY), root);
@@ -48,18 +62,26 @@ public record DelegateAuthority(String root, String certificate, String key) {
         PemFiles.writeText(receipt(dir), receiptFor(name, hosts));
     }
 
-    /** Leaves a certificate alone that this authority has issued for the same names, unless it nears its end. */
-    public void issueIfDue(Path dir, String name, List<String> hosts) throws IOException {
-        boolean stands = Files.exists(receipt(dir))
-                && Files.readString(receipt(dir)).equals(receiptFor(name, hosts))
-                && TrustedCertificates.read(dir.resolve(TlsFiles.CERTIFICATE))
-                        .getFirst()
-                        .getNotAfter()
-                        .toInstant()
-                        .isAfter(Instant.now().plus(RENEWAL_AHEAD));
-        if (!stands) {
-            issue(dir, name, hosts);
+    /**
+     * Leaves a certificate alone that this authority has issued for the same names, unless it nears its end or is not valid yet.
+     * Only the cluster's time can show the latter, since this machine's clock may be the slow one.
+     */
+    public void issueIfDue(Path dir, String name, List<String> hosts, Optional<Instant> clusterTime)
+            throws IOException {
+        Instant now = clusterTime.orElseGet(Instant::now);
+        if (clusterTime.isPresent() && now.isBefore(validFrom())) {
+            throw new IOException("the join secret is valid only from " + validFrom() + "; write another");
         }
+        if (Files.exists(receipt(dir)) && Files.readString(receipt(dir)).equals(receiptFor(name, hosts))) {
+            X509Certificate own =
+                    TrustedCertificates.read(dir.resolve(TlsFiles.CERTIFICATE)).getFirst();
+            boolean isEarly =
+                    clusterTime.isPresent() && now.isBefore(own.getNotBefore().toInstant());
+            if (!isEarly && own.getNotAfter().toInstant().isAfter(now.plus(RENEWAL_AHEAD))) {
+                return;
+            }
+        }
+        issue(dir, name, hosts, now);
     }
 
     @Override

@@ -91,7 +91,7 @@ class PeerNetworkTest {
     @Test
     void aNodeWithARetiredJoinSecretIsNotCalledEvenOnAnOpenConnection() throws Exception {
         Certificates authority = Certificates.create("test");
-        DelegateAuthority secret = authority.delegate();
+        DelegateAuthority secret = authority.delegate(Instant.now());
         secret.issue(Files.createDirectory(dir.resolve("n1")), "n1", List.of(HOST));
         authority.issue(dir.resolve("n2"), "n2", List.of(HOST));
         try (PeerNetwork n1 = listen();
@@ -121,7 +121,7 @@ class PeerNetworkTest {
     @KnownBug(ids = "S226", shownBy = "a caller without the roster")
     void norIsItByAClient() throws Exception {
         Certificates authority = Certificates.create("test");
-        DelegateAuthority secret = authority.delegate();
+        DelegateAuthority secret = authority.delegate(Instant.now());
         secret.issue(Files.createDirectory(dir.resolve("n1")), "n1", List.of(HOST));
         authority.issue(dir.resolve("client"), "client", List.of(HOST));
         try (PeerNetwork n1 = listen();

@@ -1,8 +1,8 @@
 package hushcount.server.tls;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import hushcount.fixtures.KnownBug;
 import hushcount.rpc.TrustedCertificates;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -22,19 +23,19 @@ class DelegateAuthorityTest {
     @Test
     void aCertificateIsKeptUntilTheSecretOrTheNamesChange() throws IOException {
         Certificates root = Certificates.create("test");
-        DelegateAuthority first = root.delegate();
+        DelegateAuthority first = root.delegate(Instant.now());
         String issued = issue(first, "a.example.com");
 
         assertThat(issue(first, "a.example.com")).isEqualTo(issued);
         String renamed = issue(first, "b.example.com");
         assertThat(renamed).isNotEqualTo(issued);
-        assertThat(issue(root.delegate(), "b.example.com")).isNotEqualTo(renamed);
+        assertThat(issue(root.delegate(Instant.now()), "b.example.com")).isNotEqualTo(renamed);
     }
 
     @Test
     void addingANewerCertificateToAChainDoesNotMakeItsSecretNewer() throws IOException {
         Certificates root = Certificates.create("test");
-        DelegateAuthority secret = root.delegate();
+        DelegateAuthority secret = root.delegate(Instant.now());
         issue(secret, "a.example.com");
         List<X509Certificate> chain = new ArrayList<>(TrustedCertificates.read(dir.resolve(TlsFiles.CERTIFICATE)));
         root.issue(dir, "n2", List.of("b.example.com"), Instant.now().plus(Duration.ofDays(1)));
@@ -44,10 +45,9 @@ class DelegateAuthorityTest {
     }
 
     @Test
-    @KnownBug(ids = "H262", shownBy = "a certificate from a clock that was ahead")
     void aCertificateThatIsNotValidYetIsReplaced() throws IOException {
         Certificates root = Certificates.create("test");
-        DelegateAuthority secret = root.delegate();
+        DelegateAuthority secret = root.delegate(Instant.now());
         issue(secret, "a.example.com");
         root.issue(dir, "n1", List.of("a.example.com"), Instant.now().plus(Duration.ofDays(400)));
         String fromTheFuture = Files.readString(dir.resolve(TlsFiles.CERTIFICATE));
@@ -56,8 +56,18 @@ class DelegateAuthorityTest {
                 .isNotEqualTo(fromTheFuture);
     }
 
+    @Test
+    void aSecretThatIsNotValidYetSpoilsNoCertificate() throws IOException {
+        Certificates root = Certificates.create("test");
+        String issued = issue(root.delegate(Instant.now()), "a.example.com");
+        DelegateAuthority early = root.delegate(Instant.now().plus(Duration.ofDays(8)));
+
+        assertThatThrownBy(() -> issue(early, "a.example.com")).hasMessageContaining("valid only from");
+        assertThat(dir.resolve(TlsFiles.CERTIFICATE)).content().isEqualTo(issued);
+    }
+
     private String issue(DelegateAuthority secret, String host) throws IOException {
-        secret.issueIfDue(dir, "n1", List.of(host));
+        secret.issueIfDue(dir, "n1", List.of(host), Optional.of(Instant.now()));
         return Files.readString(dir.resolve(TlsFiles.CERTIFICATE));
     }
 }

@@ -30,6 +30,7 @@ import hushcount.server.view.View;
 import hushcount.server.view.Worker;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -44,6 +45,7 @@ public final class ControllerLink implements ClusterView, ControllerClient, Auto
 
     private final Environment env;
     private final String self;
+    private final Peers peers;
     private final RosterKeeper rosters;
     private final LeaderCaller leader;
     private final HeadCaller heads;
@@ -64,6 +66,7 @@ public final class ControllerLink implements ClusterView, ControllerClient, Auto
             throws IOException {
         this.env = env;
         self = peers.self();
+        this.peers = peers;
         this.rosters = rosters;
         leader = new LeaderCaller(env, peers, rosters);
         heads = new HeadCaller(env, peers, rosters);
@@ -153,7 +156,13 @@ public final class ControllerLink implements ClusterView, ControllerClient, Auto
 
     @Override
     public CompletableFuture<JsonNode> admin(String operator, AdminRequest request, @Nullable Ticket ticket) {
-        return order(PeerMethod.ADMIN, new Order(operator, request, ticket));
+        Order order = new Order(operator, request, ticket);
+        if (request instanceof AdminRequest.RetireJoinSecrets(Instant before, boolean evenInUse) && evenInUse) {
+            return freshView()
+                    .thenCompose(_ -> new SecretRetirement(peers, rosters::current, before)
+                            .outcomeOf(order(PeerMethod.ADMIN, order)));
+        }
+        return order(PeerMethod.ADMIN, order);
     }
 
     public CompletableFuture<JsonNode> restore(Protocol.Restoration restoration) {

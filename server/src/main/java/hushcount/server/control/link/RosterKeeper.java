@@ -29,6 +29,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -106,6 +107,14 @@ public final class RosterKeeper {
         Roster alone = old.withNodes(old.nodes(), Placement.on(List.of(self))).withVersion(old.version() + (1L << 31));
         AtomicFile.write(orderFile(file), ORDER_FORMAT, Json.write(alone.version()));
         AtomicFile.write(file, FORMAT, Json.write(alone));
+    }
+
+    /** For a node that has no folder yet: it takes every roster that is offered. */
+    public static void takeOffers(Peers peers, Consumer<Roster> taker) {
+        peers.registerForAnyCertificate(PeerMethod.OFFER_ROSTER, request -> {
+            Optional.ofNullable(Json.read(request, Offer.class).roster()).ifPresent(taker);
+            return CompletableFuture.completedFuture(Json.write(true));
+        });
     }
 
     /** Whether {@link #declareControllerLost} made that roster on this node, and has yet to be obeyed. */
