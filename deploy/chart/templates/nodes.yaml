@@ -69,8 +69,9 @@ spec:
             periodSeconds: 20
             timeoutSeconds: 15
             failureThreshold: 6
+          # The disruption budget goes by this, so an impaired node must count as down.
           readinessProbe:
-            httpGet: { path: /readyz, port: https, scheme: HTTPS }
+            httpGet: { path: "/readyz?sound=true", port: https, scheme: HTTPS }
             periodSeconds: 5
             timeoutSeconds: 5
           volumeMounts:

@@ -515,6 +515,8 @@ paths:
     get:
       summary: Whether this node has reached the cluster and caught up after its start
       security: []
+      parameters:
+        - {name: sound, in: query, description: "Also fail while this node is impaired and a peer is not.", schema: {type: boolean}}
       responses:
         "200": {description: It has., content: {application/json: {}}}
         default: {$ref: "#/components/responses/Problem"}

@@ -307,6 +307,18 @@ public enum Fault {
             return List.of(SPIKE);
         }
     },
+    /** Takes minutes too. */
+    SPARING {
+        @Override
+        void strike(Stage stage) throws InterruptedException {
+            Sparing.of(stage.world().scenario.seed()).strike(stage);
+        }
+
+        @Override
+        List<Fault> mishaps() {
+            return List.of(SPIKE);
+        }
+    },
     /** Needs its time of day, so it has seeds of its own. */
     STALE_NODE {
         @Override

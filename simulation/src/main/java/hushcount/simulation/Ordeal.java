@@ -59,12 +59,12 @@ record Ordeal(Defect defect, Beside beside) {
             world.sleepUpTo(LENGTH);
             restart(world, restarting);
         }
-        awaitService(stage);
+        stage.awaitService();
         if (beside == Beside.RESTART) {
             restart(world, restarting);
         }
         world.sleep(LENGTH);
-        awaitService(stage);
+        stage.awaitService();
         world.note("The defect is mended");
         Defect.end(world, victim);
         cluster.settle();
@@ -75,11 +75,6 @@ record Ordeal(Defect defect, Beside beside) {
         world.note("RESTART of " + node.id());
         node.stop();
         node.start();
-    }
-
-    private static void awaitService(Stage stage) throws InterruptedException {
-        stage.producers().sendAndAwait(200);
-        stage.awaitPublished(Minutes.of(stage.time().mostMillis()));
     }
 
     private static void watchAdvice(Stage stage, CompletableFuture<Void> over) throws InterruptedException {

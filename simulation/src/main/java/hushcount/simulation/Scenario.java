@@ -35,6 +35,7 @@ public record Scenario(
         @Nullable Disaster disaster,
         @Nullable Fleet fleet) {
     private static final Instant MIDNIGHT = Instant.parse("2027-03-02T00:00:00Z");
+    private static final Instant NEARLY_NOON = MIDNIGHT.minusSeconds(43_210);
 
     private static final String ROLLUPS = """
             [[rollups]]
@@ -52,7 +53,8 @@ public record Scenario(
 
     /** Growth is listed twice, since hardly anything else splits a ledger. */
     private static final List<Fault> FAULTS = Stream.concat(Stream.of(Fault.values()), Stream.of(Fault.GROW))
-            .filter(fault -> fault != Fault.ORDEAL && fault != Fault.STALE_NODE && fault != Fault.KILL_EACH_IN_TURN)
+            .filter(fault -> !List.of(Fault.ORDEAL, Fault.SPARING, Fault.STALE_NODE, Fault.KILL_EACH_IN_TURN)
+                    .contains(fault))
             .toList();
 
     /** A small cluster with a hard life. Most pass a midnight. */
@@ -84,19 +86,33 @@ public record Scenario(
             case 1 -> small(seed, List.of(4, 5), SETTINGS, "");
             default -> small(seed, List.of(6, 7), SETTINGS, cells(3));
         };
+        return base.withOnly(
+                Fault.ORDEAL,
+                Ordeal.of(seed).beside() == Ordeal.Beside.MIDNIGHT ? MIDNIGHT.minusSeconds(40) : NEARLY_NOON);
+    }
+
+    /** The seeds go through every {@link Sparing} with the fewest nodes that it takes, then with one more, and begin again. */
+    public static Scenario sparing(long seed) {
+        int fewest = Sparing.of(seed).judge() == Sparing.Judge.DRAIN ? 4 : 3;
+        int nodes = fewest + Math.floorMod(seed / Sparing.ALL.size(), 2);
+        return small(seed, List.of(nodes), SETTINGS, "").withOnly(Fault.SPARING, NEARLY_NOON);
+    }
+
+    /** On the real clock, under a light load. */
+    private Scenario withOnly(Fault fault, Instant from) {
         return new Scenario(
                 seed,
-                base.nodes,
-                base.counterShards,
+                nodes,
+                counterShards,
                 false,
-                MIDNIGHT.minusSeconds(Ordeal.of(seed).beside() == Ordeal.Beside.MIDNIGHT ? 40 : 43_210),
-                base.settings,
+                from,
+                settings,
                 4L << 30,
-                base.snapshotBytes,
-                base.producers,
+                snapshotBytes,
+                producers,
                 10,
                 Duration.ofSeconds(30),
-                List.of(Fault.ORDEAL),
+                List.of(fault),
                 null,
                 null);
     }

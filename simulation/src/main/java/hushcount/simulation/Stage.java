@@ -46,6 +46,12 @@ record Stage(
         end.accept(victim);
     }
 
+    /** Waits for the verdicts of new events, and for the release of the present minute. */
+    void awaitService() throws InterruptedException {
+        producers.sendAndAwait(200);
+        awaitPublished(Minutes.of(time.mostMillis()));
+    }
+
     void awaitPublished(int minute) throws InterruptedException {
         if (!world.await(Cluster.PATIENCE, () -> publications.nextMinute() > minute)) {
             throw new Stuck(Minutes.format(minute) + " is not published: " + cluster.status());

@@ -97,6 +97,7 @@ final class StandInNode implements AutoCloseable {
                     List.of(),
                     List.of(),
                     null,
+                    null,
                     null);
         }
         Topology topology = view.topology();
@@ -123,7 +124,8 @@ final class StandInNode implements AutoCloseable {
                         .mapToObj(shard -> counter(view, shard, over))
                         .toList(),
                 null,
-                new PriceCheck(PriceCheck.holdersIn(topology), DayRuns.NONE));
+                new PriceCheck(PriceCheck.holdersIn(topology), DayRuns.NONE),
+                null);
     }
 
     private LedgerCopy ledger(LedgerShard shard, int next, int over) {

@@ -25,6 +25,8 @@ import picocli.CommandLine.ParentCommand;
         description =
                 "A marked node hands over what it leads, and its copies are not rebuilt elsewhere while it is away.")
 final class MaintenanceCommand {
+    private static final Duration QUIET_WAIT = Duration.ofSeconds(30);
+
     @ParentCommand
     AdminCommand admin = new AdminCommand();
 
@@ -82,17 +84,8 @@ final class MaintenanceCommand {
             throw Failure.misuse("name the nodes, or give --zone");
         }
         Deadline deadline = Deadline.after(patience);
-        MaintenanceStatus status = ask(cluster, new AdminRequest.BeginMaintenance(nodes, length));
-        while (!status.waitingFor().isEmpty() || nodes.contains(cluster.status().controller())) {
-            if (deadline.passed()) {
-                String reason = status.waitingFor().isEmpty()
-                        ? "the controller has yet to be led by another node"
-                        : String.join("; ", status.waitingFor());
-                throw new Failure("the nodes are marked, but stopping them would still delay events: " + reason);
-            }
-            Deadline.sleep(AdminCommand.POLL_PAUSE);
-            status = ask(cluster, new AdminRequest.ShowMaintenance());
-        }
+        ask(cluster, new AdminRequest.BeginMaintenance(nodes, length));
+        MaintenanceStatus status = awaitSpared(cluster, nodes, deadline);
         if (!status.until().keySet().containsAll(nodes)) {
             throw new Failure("the mark ended before the nodes could be stopped; give a longer --for");
         }
@@ -110,6 +103,29 @@ final class MaintenanceCommand {
     @Command(name = "show", header = "Show the marked nodes, and what they wait for.")
     void show() throws IOException {
         print(ask(admin.connection.api(Role.OPERATOR), new AdminRequest.ShowMaintenance()));
+    }
+
+    private static MaintenanceStatus awaitSpared(Api cluster, List<String> nodes, Deadline deadline) {
+        Deadline quiet = Deadline.after(QUIET_WAIT);
+        while (true) {
+            // Asked first, so that the answer below is that of a leader which stays.
+            boolean leads = nodes.contains(cluster.status().controller());
+            MaintenanceStatus status = ask(cluster, new AdminRequest.ShowMaintenance());
+            if (status.waitingFor().isEmpty() && !leads) {
+                return status;
+            }
+            String reason = status.waitingFor().isEmpty()
+                    ? "the controller has yet to be led by another node"
+                    : String.join("; ", status.waitingFor());
+            if (deadline.passed()) {
+                throw new Failure("the nodes are marked, but stopping them would still delay events: " + reason);
+            }
+            if (quiet.passed()) {
+                System.err.println("Waiting: " + reason);
+                quiet = Deadline.after(QUIET_WAIT);
+            }
+            Deadline.sleep(AdminCommand.POLL_PAUSE);
+        }
     }
 
     private static void print(MaintenanceStatus status) {

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  *     that they may have. The disk's is negative once its reserve is in use.
  * @param backlogs those of its ledgers and counters that are over their limits, in words for the operator
  * @param prices null below level 5, and while no day has any
+ * @param unanswered null below level 5, and while all answer
  */
 public record NodeReport(
         String node,
@@ -36,7 +37,21 @@ public record NodeReport(
         List<LedgerCopy> ledgers,
         List<CounterCopy> counters,
         @Nullable FailedAudit failedAudit,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable PriceCheck prices) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable PriceCheck prices,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Unanswered unanswered) {
+
+    /**
+     * What the node has waited for in vain for some seconds.
+     *
+     * @param disk a write
+     * @param peers members of its groups, which may be down
+     */
+    public record Unanswered(boolean disk, List<String> peers) {}
+
+    public boolean cannotReach(String peer) {
+        return unanswered != null && unanswered.peers().contains(peer);
+    }
+
     /**
      * What the node has to work with, beside its memory.
      *
@@ -86,6 +101,15 @@ public record NodeReport(
 
         public boolean has(LedgerTrouble.Reason reason) {
             return trouble != null && trouble.reason() == reason;
+        }
+
+        public boolean findsSlow(String follower) {
+            return leader && laggards.contains(follower);
+        }
+
+        /** Whether it leads a group without that node, which therefore gets no entries. */
+        public boolean leavesOut(String node) {
+            return leader && !members.isEmpty() && !members.contains(node);
         }
     }
 
@@ -144,7 +168,11 @@ public record NodeReport(
             boolean lacksDisk,
             @Nullable String trouble) {
         public boolean complete() {
-            return current && lackedDays.equals(DayRuns.NONE);
+            return current && !lacksDays();
+        }
+
+        public boolean lacksDays() {
+            return !lackedDays.equals(DayRuns.NONE);
         }
     }
 
@@ -170,6 +198,7 @@ public record NodeReport(
                 ledgers,
                 List.of(),
                 failedAudit,
-                prices);
+                prices,
+                unanswered);
     }
 }

@@ -38,7 +38,7 @@ public record Status(
         List<String> problems,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Instant backedUpMinute,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer otherStoreWriter) {
-    /** Whether all is in place, so that any one node may be stopped next. */
+    /** Whether all is in place, so that any one node may be stopped next, unless a clock is wrong. */
     public boolean settled() {
         return withheld == null
                 && otherStoreWriter == null
@@ -60,19 +60,7 @@ public record Status(
     }
 
     public Status withProblem(String problem) {
-        return with(nodes, Stream.concat(problems.stream(), Stream.of(problem)).toList());
-    }
 
-    /** Shows that node as starting, if it is shown as up. */
-    public Status withStarting(String id) {
-        return with(
-                nodes.stream()
-                        .map(node -> node.id().equals(id) && node.state().equals("up") ? node.in("starting") : node)
-                        .toList(),
-                problems);
-    }
-
-    private Status with(List<NodeStatus> newNodes, List<String> newProblems) {
         return new Status(
                 cluster,
                 controller,
@@ -81,11 +69,11 @@ public record Status(
                 lagSeconds,
                 lastReleaseLagSeconds,
                 withheld,
-                newNodes,
+                nodes,
                 movingShards,
                 leaderlessShards,
                 oldestReportSeconds,
-                newProblems,
+                Stream.concat(problems.stream(), Stream.of(problem)).toList(),
                 backedUpMinute,
                 otherStoreWriter);
     }
@@ -121,7 +109,7 @@ public record Status(
             String remedy,
             @JsonSetter(nulls = Nulls.AS_EMPTY) boolean halted) {}
 
-    /** The state is up, starting (some copies are still catching up), full (of memory), silent, draining, revoked (a restored backup has it as removed), gone (also with a failed disk) or unknown (it has had no time to report). Only a node that reports has a version. */
+    /** The state is up, starting (some copies are still catching up), full (its memory or disk), impaired (its disk stalls, or a link to it is broken), silent, draining, revoked (a restored backup has it as removed), gone (also with a failed disk) or unknown (it has had no time to report). Only a node that reports has a version. */
     @JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
     public record NodeStatus(
             String id,
@@ -132,9 +120,5 @@ public record Status(
             @Nullable String version,
             int ledgerCopies,
             int ledgersLed,
-            int counterCopies) {
-        private NodeStatus in(String newState) {
-            return new NodeStatus(id, host, port, zone, newState, version, ledgerCopies, ledgersLed, counterCopies);
-        }
-    }
+            int counterCopies) {}
 }

@@ -31,7 +31,6 @@ import hushcount.server.control.release.Punctuality;
 import hushcount.server.control.release.Retention;
 import hushcount.server.control.reports.Heartbeat;
 import hushcount.server.control.reports.NodeReports;
-import hushcount.server.control.reports.ReportAges;
 import hushcount.server.control.salt.SaltGuard;
 import hushcount.server.control.state.Change;
 import hushcount.server.control.state.ControllerMachine;
@@ -82,7 +81,6 @@ final class ControllerLeader {
     private final Environment env;
     private final Office office;
     private final NodeReports nodeReports;
-    private final ReportAges reportAges = new ReportAges();
     private final ClockWatch clockWatch;
     private final ExpiryGuard expiry;
     private final FirstMinutes firstMinutes;
@@ -128,7 +126,8 @@ final class ControllerLeader {
     /** Any exception ends this leadership. */
     void step(Collection<Heartbeat> heartbeats) throws ExecutionException, InterruptedException, TimeoutException {
         nodeReports.advance(steadyMillis(), state().topology().roster());
-        heartbeats.forEach(heartbeat -> reportAges.hear(heartbeat, steadyMillis()));
+        heartbeats.forEach(nodeReports::date);
+        nodeReports.noteControllerVoters(office.replica().status().members());
         for (Heartbeat heartbeat : heartbeats) {
             log.commit(Calendar.noticeRollback(state(), heartbeat.seenMinute(), heartbeat.seenVersion()));
             NodeReport report = heartbeat.report();
@@ -238,7 +237,7 @@ final class ControllerLeader {
                 diagnosis.nodes(),
                 diagnosis.movingShards(),
                 diagnosis.leaderlessShards(),
-                reportAges.oldestSeconds(state().topology().roster().nodes(), steadyMillis()),
+                nodeReports.oldestSeconds(state().topology().roster(), steadyMillis()),
                 diagnosis.problems(),
                 null,
                 null);

@@ -1,12 +1,18 @@
 package hushcount.server.http;
 
+import hushcount.server.admin.Impairment;
 import hushcount.server.identity.Token;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 
-/** What a node can say about itself without the controller. No method waits for another node. */
+/** What a node can say about itself without the controller. No method blocks. */
 public interface NodeHealth {
     /** Whether its replicas have caught up after its start. */
     boolean isReady();
+
+    /** Why a scheduler should count it as down. It asks its peers, for a second at most. */
+    CompletableFuture<Set<Impairment>> impairmentsToDeclare();
 
     /** What is wrong with its memory, disk or clock, as fixed words that anyone may read. */
     List<String> warnings();

@@ -6,6 +6,7 @@ import hushcount.formats.Json;
 import hushcount.formats.Minutes;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.admin.ControllerClient;
+import hushcount.server.admin.Impairment;
 import hushcount.server.admin.Refusal;
 import hushcount.server.admin.Status;
 import hushcount.server.admin.Ticket;
@@ -115,7 +116,7 @@ final class OperatorEndpoints {
                 Route.get("/readyz", null, this::ready));
     }
 
-    /** A node that is short of memory or disk still serves reads and passes events on, so it stays ready. */
+    /** A node that is short of memory or disk still serves reads and passes events on, so it stays ready unless the caller asks for a sound one. */
     private void ready(Exchange exchange) {
         releases.view();
         if (!health.isReady()) {
@@ -123,7 +124,21 @@ final class OperatorEndpoints {
                     503,
                     "This node is still catching up after its start, or has not reached the controller for a minute.");
         }
+        if (new Query(exchange, Set.of()).flag("sound")) {
+            requireSound();
+        }
         exchange.reply().json(new Ready("ready", health.warnings()));
+    }
+
+    private void requireSound() {
+        Set<Impairment> found = health.impairmentsToDeclare().join();
+        if (!found.isEmpty()) {
+            throw new Refusal(
+                    503,
+                    found.stream()
+                            .map(impairment -> impairment.words)
+                            .collect(Collectors.joining(", and ", "This node ", ". Stop no other node.")));
+        }
     }
 
     private void status(Exchange exchange) {

@@ -4,6 +4,7 @@ import hushcount.env.Environment;
 import hushcount.env.Urgency;
 import hushcount.formats.Minutes;
 import hushcount.server.admin.FailedAudit;
+import hushcount.server.admin.Impairment;
 import hushcount.server.admin.NodeReport;
 import hushcount.server.admin.Space;
 import hushcount.server.catalogue.FrozenCatalogues;
@@ -89,6 +90,7 @@ public final class LedgerService implements AutoCloseable {
     private final FeedServer feedServer;
     private final PeerFeed feed;
     private volatile boolean stopping;
+    private volatile boolean impaired;
     private volatile LocalFiles sharedFiles = _ -> Optional.empty();
     private final FrozenCatalogues catalogues =
             new FrozenCatalogues(id -> sharedFiles.content(id), id -> sharedFiles.priceTable(id));
@@ -243,6 +245,12 @@ public final class LedgerService implements AutoCloseable {
         sharedFiles = files;
     }
 
+    /** A node neither takes nor keeps a lead while its last report says that it could give no verdicts. */
+    public void heed(NodeReport own) {
+        View view = cluster.current();
+        impaired = view != null && Impairment.anyIn(own, view, Impairment::stopsVerdicts);
+    }
+
     /** For a node that is about to stop. */
     public void declineToLead() {
         stopping = true;
@@ -289,8 +297,13 @@ public final class LedgerService implements AutoCloseable {
         return view != null && view.topology().roster().maintenance().containsKey(node);
     }
 
+    /** Memory and disk may fill between two reports. */
     private boolean takesEvents(Copy copy) {
-        return capacity.hasMemory() && capacity.hasDisk() && lease.holds() && !copy.machine.hasErasedEarly();
+        return !impaired
+                && capacity.hasMemory()
+                && capacity.hasDisk()
+                && lease.holds()
+                && !copy.machine.hasErasedEarly();
     }
 
     /** The throttles are asked last, since they charge for what they admit. */

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** Shows whether the disk completes writes. A node whose disk hangs or refuses them goes on answering, and would look well. */
 final class DiskProbe {
     private static final Duration GAP = Duration.ofSeconds(5);
+    private static final Duration STALL = Duration.ofSeconds(4);
     private static final Duration PATIENCE = Duration.ofSeconds(60);
 
     private final Clock clock;
@@ -41,7 +42,15 @@ final class DiskProbe {
     }
 
     boolean hasFailed() {
+        return hasWaited(PATIENCE);
+    }
+
+    boolean hasStalled() {
+        return hasWaited(STALL);
+    }
+
+    private boolean hasWaited(Duration time) {
         Long since = tryingSinceNanos;
-        return since != null && clock.nanoTime() - since > PATIENCE.toNanos();
+        return since != null && clock.nanoTime() - since > time.toNanos();
     }
 }

@@ -1,6 +1,7 @@
 package hushcount.server.node;
 
 import hushcount.env.Clock;
+import hushcount.server.admin.Impairment;
 import hushcount.server.admin.NodeReport;
 import hushcount.server.view.ClusterView;
 import hushcount.server.view.View;
@@ -74,18 +75,6 @@ public final class Readiness implements BooleanSupplier {
     }
 
     private boolean hasCaughtUp(View view) {
-        NodeReport report = reports.get();
-        long ledgers = view.topology().ledgers().stream()
-                .filter(shard -> shard.placement().members().contains(self))
-                .count();
-        long counters = view.topology().counters().stream()
-                .filter(placement -> placement.heldBy(self))
-                .count();
-        return report.ledgers().stream().filter(NodeReport.LedgerCopy::ready).count() >= ledgers
-                && report.counters().stream()
-                                .filter(NodeReport.CounterCopy::complete)
-                                .count()
-                        >= counters
-                && report.sharedFiles().containsAll(view.sharedFiles());
+        return !Impairment.anyIn(reports.get(), view, Impairment::isUsualAtStart);
     }
 }

@@ -1,5 +1,6 @@
 package hushcount.server.node;
 
+import hushcount.server.admin.Impairment;
 import hushcount.server.admin.NodeReport.LedgerCopy;
 import hushcount.server.admin.Status;
 import hushcount.server.http.NodeHealth;
@@ -8,12 +9,19 @@ import hushcount.server.peer.PeerNetwork;
 import hushcount.server.view.NodeMemory;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 
 /** A node's own findings, for when the controller cannot give the cluster's. */
 record SelfCheck(Services services, PeerNetwork peers) implements NodeHealth {
     @Override
     public boolean isReady() {
         return services.ready.getAsBoolean();
+    }
+
+    @Override
+    public CompletableFuture<Set<Impairment>> impairmentsToDeclare() {
+        return services.soundness.impairmentsToDeclare();
     }
 
     @Override

@@ -51,6 +51,7 @@ import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** All of a node but its sockets. It runs the same on a real machine and on a simulated one. */
 public final class Services implements AutoCloseable {
@@ -80,6 +81,7 @@ public final class Services implements AutoCloseable {
     public final SharedCatalogue catalogue;
     public final SealedBackups backups;
     public final Readiness ready;
+    public final Soundness soundness;
 
     private volatile Optional<List<String>> ownLedgerGroup = Optional.empty();
 
@@ -187,6 +189,7 @@ public final class Services implements AutoCloseable {
                     () -> copier.fetchedBytes() + counter.catchUpSteps(),
                     () -> ledger.isLoading() || counter.isLoading());
             catalogue = new SharedCatalogue(files, link, disk);
+            soundness = new Soundness(env, peers, link, () -> report(List.of()));
             backups = new SealedBackups(env, anyCell, genesis, authority, link, counter, catalogue, ingest.bookmarks());
             ContinuousBackup continuous = running.keep(new ContinuousBackup(
                     env,
@@ -208,7 +211,11 @@ public final class Services implements AutoCloseable {
 
     /** Begins to follow the controller, and to report to it. */
     public void join(Supplier<List<String>> incompatibleCallers) {
-        link.start(() -> report(incompatibleCallers.get()));
+        link.start(() -> {
+            NodeReport report = report(incompatibleCallers.get());
+            ledger.heed(report);
+            return report;
+        });
     }
 
     private NodeReport report(List<String> incompatibleCallers) {
@@ -230,7 +237,19 @@ public final class Services implements AutoCloseable {
                 ledger.report(),
                 counter.report(),
                 ledger.failedAudit(),
-                catalogue.files().priceCheck());
+                catalogue.files().priceCheck(),
+                unanswered());
+    }
+
+    private NodeReport.@Nullable Unanswered unanswered() {
+        View view = link.current();
+        if (view == null || view.topology().roster().level().admitsRelease4()) {
+            return null;
+        }
+        List<String> silent =
+                view.topology().peersOf(self).filter(wallClock::isOutOfReach).toList();
+        boolean stalled = diskProbe.hasStalled();
+        return stalled || !silent.isEmpty() ? new NodeReport.Unanswered(stalled, silent) : null;
     }
 
     /** Spares the groups an election, and this node a wait for a dead peer when it returns. */

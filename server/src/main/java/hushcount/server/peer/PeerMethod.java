@@ -142,5 +142,8 @@ public final class PeerMethod {
     /** A connector's name, answered with the bookmarks that a node keeps for it. */
     public static final int READ_BOOKMARKS = 98;
 
+    /** Whether a node is sound, and whether it finds the caller behind. From level 5 on. */
+    public static final int SOUNDNESS = 119;
+
     private PeerMethod() {}
 }

@@ -24,6 +24,16 @@ public record Topology(
         return ledgers.stream().filter(shard -> shard.id() == id).findFirst();
     }
 
+    /** The other members of the Raft groups that a node is in. */
+    public Stream<String> peersOf(String node) {
+        return Stream.concat(Stream.of(roster.controller()), ledgers.stream().map(LedgerShard::placement))
+                .map(Placement::members)
+                .filter(members -> members.contains(node))
+                .flatMap(List::stream)
+                .filter(member -> !member.equals(node))
+                .distinct();
+    }
+
     /** The next version, as are the three below. */
     public Topology with(Roster changed) {
         return new Topology(version + 1, changed, origin, ledgers, counters, tokens);

@@ -22,6 +22,7 @@ import hushcount.server.control.orders.Administration;
 import hushcount.server.control.placement.Planner;
 import hushcount.server.control.release.Agreement;
 import hushcount.server.control.release.Calendar;
+import hushcount.server.control.reports.Heartbeat;
 import hushcount.server.control.reports.NodeReports;
 import hushcount.server.control.reports.Silence;
 import hushcount.server.control.state.Change;
@@ -220,36 +221,36 @@ public final class PaperCluster {
                         size * MEMORY_BYTES,
                         spareMemory.getOrDefault(node, 100 * SHARD_BYTES) - counterBytes,
                         counterBytes);
-                nodeReports.hear(
-                        new NodeReport(
-                                node,
-                                releases.getOrDefault(node, NodeRelease.NEWEST),
-                                List.of(),
-                                fullDisks.contains(node),
-                                failedDisks.contains(node),
-                                ClockOffset.NONE,
-                                new NodeReport.Machine(size, size * (32L << 30), workNanos.getOrDefault(node, 100L)),
-                                memory,
-                                crowded.contains(node)
-                                        ? Space.NONE
-                                        : new Space(Math.max(0, memory.roomBytes()), diskRoom(node)),
-                                backlogs.getOrDefault(node, List.of()),
-                                withoutSharedFiles.contains(node)
-                                        ? List.of()
-                                        : state.view().sharedFiles(),
-                                controllerCopies.getOrDefault(node, NodeReport.ControllerCopy.WORKING),
-                                topology.ledgers().stream()
-                                        .filter(shard -> shard.placement().heldBy(node))
-                                        .map(shard -> ledger(node, shard))
-                                        .toList(),
-                                IntStream.range(0, topology.counters().size())
-                                        .filter(shard ->
-                                                topology.counters().get(shard).heldBy(node))
-                                        .mapToObj(shard -> counter(node, shard, claims.apply(node, shard)))
-                                        .toList(),
-                                null,
-                                priceChecks.apply(node)),
-                        state.version());
+                NodeReport report = new NodeReport(
+                        node,
+                        releases.getOrDefault(node, NodeRelease.NEWEST),
+                        List.of(),
+                        fullDisks.contains(node),
+                        failedDisks.contains(node),
+                        ClockOffset.NONE,
+                        new NodeReport.Machine(size, size * (32L << 30), workNanos.getOrDefault(node, 100L)),
+                        memory,
+                        crowded.contains(node)
+                                ? Space.NONE
+                                : new Space(Math.max(0, memory.roomBytes()), diskRoom(node)),
+                        backlogs.getOrDefault(node, List.of()),
+                        withoutSharedFiles.contains(node)
+                                ? List.of()
+                                : state.view().sharedFiles(),
+                        controllerCopies.getOrDefault(node, NodeReport.ControllerCopy.WORKING),
+                        topology.ledgers().stream()
+                                .filter(shard -> shard.placement().heldBy(node))
+                                .map(shard -> ledger(node, shard))
+                                .toList(),
+                        IntStream.range(0, topology.counters().size())
+                                .filter(shard -> topology.counters().get(shard).heldBy(node))
+                                .mapToObj(shard -> counter(node, shard, claims.apply(node, shard)))
+                                .toList(),
+                        null,
+                        priceChecks.apply(node),
+                        null);
+                nodeReports.date(new Heartbeat(report, 0, state.version(), 0, millis));
+                nodeReports.hear(report, state.version());
             }
         }
     }

@@ -2,12 +2,14 @@ package hushcount.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.server.admin.Impairment;
 import hushcount.server.identity.Role;
 import hushcount.server.identity.Token;
 import hushcount.server.view.RealTime;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class HealthTest extends WithStagedNode {
@@ -100,6 +102,14 @@ class HealthTest extends WithStagedNode {
         node.problems.add("memory_nearly_full");
         assertThat(node.get("/readyz").json().path("warnings").path(0).asString())
                 .isEqualTo("memory_nearly_full");
+    }
+
+    @Test
+    void onlyTheStrictCheckFailsForAnImpairment() throws Exception {
+        assertThat(node.get("/readyz?sound=true").status()).isEqualTo(200);
+        node.impairments = Set.of(Impairment.FULL_DISK);
+        assertThat(node.get("/readyz?sound=true").status()).isEqualTo(503);
+        assertThat(node.get("/readyz").status()).isEqualTo(200);
     }
 
     private StagedNode.Answer ask(String token, String path) throws Exception {

@@ -7,6 +7,7 @@ import hushcount.formats.Minutes;
 import hushcount.privacy.KeySpec;
 import hushcount.privacy.Parameters;
 import hushcount.rpc.RpcHandler;
+import hushcount.server.admin.Impairment;
 import hushcount.server.identity.Genesis;
 import hushcount.server.identity.NodeAddress;
 import hushcount.server.identity.NodeConfig;
@@ -90,6 +91,7 @@ final class StagedNode implements AutoCloseable {
     final Set<Long> countedIds = ConcurrentHashMap.newKeySet();
     final List<Long> awaitedTimes = new CopyOnWriteArrayList<>();
     final List<String> problems = new CopyOnWriteArrayList<>();
+    volatile Set<Impairment> impairments = Set.of();
     final NodeAddress address;
     final String url;
     final HttpClient client;
@@ -168,6 +170,11 @@ final class StagedNode implements AutoCloseable {
         @Override
         public boolean isReady() {
             return true;
+        }
+
+        @Override
+        public CompletableFuture<Set<Impairment>> impairmentsToDeclare() {
+            return CompletableFuture.completedFuture(impairments);
         }
 
         @Override

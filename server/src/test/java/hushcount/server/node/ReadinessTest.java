@@ -127,6 +127,7 @@ class ReadinessTest extends StagedViews implements Clock {
                 List.of(),
                 List.of(copy),
                 null,
+                null,
                 null);
     }
 

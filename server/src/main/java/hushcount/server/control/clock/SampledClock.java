@@ -29,6 +29,7 @@ import java.util.function.ToLongFunction;
  */
 public final class SampledClock implements ClusterClock {
     private static final Duration REFRESH = Duration.ofSeconds(1);
+    private static final Duration OUT_OF_REACH = Duration.ofSeconds(3);
     private static final List<Standing> STANDING_CODES =
             List.of(Standing.NEW, Standing.BACKED, Standing.LAPSED, Standing.SYNCHRONIZED);
 
@@ -38,6 +39,7 @@ public final class SampledClock implements ClusterClock {
     private final Map<String, ClockSample> samples = new ConcurrentHashMap<>();
     private final Map<String, Long> firstAskedAtMillis = new ConcurrentHashMap<>();
     private final Map<String, Long> askedAtMillis = new ConcurrentHashMap<>();
+    private final Map<String, Long> unansweredSinceMillis = new ConcurrentHashMap<>();
 
     /** The supplier tells whether a time daemon has set the machine's clock. */
     public SampledClock(Clock machine, BooleanSupplier isSynchronized, Peers peers) {
@@ -131,6 +133,13 @@ public final class SampledClock implements ClusterClock {
                 .orElse(ClockOffset.NONE);
     }
 
+    /** Whether a peer has not told its time for some seconds. These are the only calls that every member makes to every other. */
+    public boolean isOutOfReach(String node) {
+        var _ = sampleOf(node);
+        Long since = unansweredSinceMillis.get(node);
+        return since != null && steadyMillis() - since > OUT_OF_REACH.toMillis();
+    }
+
     /** A removed node's last word must not hold the time back for ever. */
     public void forget(Predicate<String> removed) {
         samples.keySet().removeIf(removed);
@@ -211,7 +220,8 @@ public final class SampledClock implements ClusterClock {
         if (asked == null || steady - asked > REFRESH.toMillis()) {
             firstAskedAtMillis.putIfAbsent(node, steady);
             askedAtMillis.put(node, steady);
-            var _ = ask(node);
+            unansweredSinceMillis.putIfAbsent(node, steady);
+            var _ = ask(node).thenRun(() -> unansweredSinceMillis.remove(node));
         }
         return Optional.ofNullable(samples.get(node)).filter(sample -> sample.isValid(steady));
     }

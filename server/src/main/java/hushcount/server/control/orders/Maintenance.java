@@ -17,8 +17,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -38,7 +38,8 @@ public record Maintenance(ControllerState state, NodeReports nodeReports) {
         Instant until = Instant.ofEpochMilli(nowMillis).plus(length).truncatedTo(ChronoUnit.SECONDS);
         Map<String, Instant> marks = new HashMap<>(marks());
         nodes.forEach(node -> marks.put(node, until));
-        Predicate<String> away = node -> marks.containsKey(node) || !nodeReports.up(node);
+        Set<String> writers = nodeReports.ableToWrite(state.view());
+        Predicate<String> away = node -> marks.containsKey(node) || !writers.contains(node);
         groups().forEach((group, placement) -> {
             List<String> missing = placement.holders().stream().filter(away).toList();
             if (2 * missing.size() >= placement.members().size()
@@ -46,9 +47,10 @@ public record Maintenance(ControllerState state, NodeReports nodeReports) {
                 throw new Refusal(
                         409,
                         "Without " + String.join(", ", missing) + ", " + group
-                                + " would have no majority. Take one node at a time, or one of at least three zones, while all others are up.");
+                                + " would have no majority. Take one node at a time, or one of at least three zones, while all others are up and have room on their disks.");
             }
         });
+        nodeReports.noteQuestion();
         return decide(marks, "begin-maintenance " + summary(nodes) + " until " + until);
     }
 
@@ -68,51 +70,38 @@ public record Maintenance(ControllerState state, NodeReports nodeReports) {
                 : Optional.empty();
     }
 
+    /** The marked nodes can be stopped once they lead nothing, and every node that shares a group with them is sound. */
     MaintenanceStatus describe() {
-        Topology topology = state.topology();
-        Stream<String> ledgers = topology.ledgers().stream()
+        Stream<String> unsound = groups().values().stream()
+                .filter(this::isTouched)
+                .flatMap(this::others)
+                .distinct()
+                .flatMap(node -> doubtsAbout(node).map(doubt -> node + " " + doubt));
+        Stream<String> ledgers = state.topology().ledgers().stream()
                 .filter(shard -> isTouched(shard.placement()))
                 .flatMap(shard -> obstacleOf(shard).map(why -> "ledger " + shard.id() + " " + why).stream());
-        Stream<String> counters = IntStream.range(0, topology.counters().size())
-                .filter(shard -> isTouched(topology.counters().get(shard)))
-                .boxed()
-                .flatMap(shard -> others(topology.counters().get(shard))
-                        .filter(node -> !nodeReports.caughtUp(topology, shard, node))
-                        .map(node -> "counter " + shard + " is catching up on " + node));
-        Placement controller = topology.roster().controller();
-        Stream<String> control = others(controller)
-                .filter(node -> isTouched(controller)
-                        && nodeReports
-                                .report(node)
-                                .filter(report -> report.controller().ready())
-                                .isEmpty())
-                .map(node -> "the controller is catching up on " + node);
         return new MaintenanceStatus(
-                marks(),
-                Stream.of(ledgers, control, counters)
-                        .flatMap(reasons -> reasons)
-                        .limit(MOST_REASONS)
-                        .toList());
+                marks(), Stream.concat(unsound, ledgers).limit(MOST_REASONS).toList());
+    }
+
+    private Stream<String> doubtsAbout(String node) {
+        if (nodeReports.isSilent(node)) {
+            return Stream.of("is not answering");
+        }
+        return nodeReports.hasReportedSinceQuestion(node)
+                ? nodeReports.impairments(node, state.view()).stream().map(impairment -> impairment.words)
+                : Stream.of("has yet to report anew");
     }
 
     private Optional<String> obstacleOf(LedgerShard shard) {
         if (shard.placement().moving() || shard.splitChild() != 0) {
             return Optional.of("is moving or splitting");
         }
-        Optional<String> lagging = others(shard.placement())
-                .filter(node -> !reports(node, shard, LedgerCopy::ready)
-                        || nodeReports.behindIn(shard).contains(node))
-                .findFirst();
-        if (lagging.isPresent()) {
-            return Optional.of("is catching up on " + lagging.get());
-        }
-        return others(shard.placement()).anyMatch(node -> reports(node, shard, LedgerCopy::leader))
+        return others(shard.placement())
+                        .flatMap(node -> nodeReports.ledger(node, shard.id()).stream())
+                        .anyMatch(LedgerCopy::leader)
                 ? Optional.empty()
                 : Optional.of("has yet to be led by another node");
-    }
-
-    private boolean reports(String node, LedgerShard shard, Predicate<LedgerCopy> test) {
-        return nodeReports.ledger(node, shard.id()).filter(test).isPresent();
     }
 
     private boolean isTouched(Placement placement) {

@@ -9,6 +9,7 @@ import hushcount.server.identity.NodeAddress;
 import hushcount.server.view.Cells;
 import hushcount.server.view.Roster;
 import java.util.List;
+import java.util.Set;
 
 /** Which nodes may be given copies, and which should lose theirs. */
 public final class NodePool {
@@ -27,13 +28,11 @@ public final class NodePool {
         this.nodeReports = nodeReports;
         boolean outage = roster.nodes().stream().anyMatch(node -> nodeReports.isInOutage(node.id()));
         forecast = new RoomForecast(nodeReports, outage ? growthUntilMidnight(state) : 0);
+        Set<String> writers = nodeReports.ableToWrite(state.view());
         usable = roster.nodes().stream()
                 .filter(node -> !state.policy().draining().contains(node.id()))
                 .filter(node -> !nodeReports.isUnderMaintenance(node.id()))
-                .filter(node -> nodeReports
-                        .report(node.id())
-                        .filter(report -> !report.diskNearlyFull() && !report.diskFailed())
-                        .isPresent())
+                .filter(node -> writers.contains(node.id()))
                 .toList();
         forShards = roster.withoutSpared(usable);
         cells = Cells.of(roster);

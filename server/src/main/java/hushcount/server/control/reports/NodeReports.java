@@ -1,6 +1,7 @@
 package hushcount.server.control.reports;
 
 import hushcount.server.admin.DayRuns;
+import hushcount.server.admin.Impairment;
 import hushcount.server.admin.LedgerTrouble;
 import hushcount.server.admin.NodeReport;
 import hushcount.server.admin.NodeReport.CounterCopy;
@@ -16,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** What the leader has heard from the nodes, and how long ago. Times are milliseconds on any steady clock. */
 public final class NodeReports {
@@ -35,7 +37,10 @@ public final class NodeReports {
     private final Laggards laggards = new Laggards();
     private final SlowNewcomers slowNewcomers = new SlowNewcomers();
     private final CounterDuties counterDuties = new CounterDuties();
+    private final ReportAges ages = new ReportAges();
     private List<String> doubted = List.of();
+    private List<String> controllerVoters = List.of();
+    private long askedAtMillis = Long.MIN_VALUE;
     private Set<String> underMaintenance = Set.of();
     private long nowMillis;
 
@@ -75,6 +80,71 @@ public final class NodeReports {
                             report.counters().stream().collect(Collectors.toMap(CounterCopy::shard, copy -> copy))));
         }
         return news;
+    }
+
+    /** Must be called for each heartbeat whose report is heard. */
+    public void date(Heartbeat heartbeat) {
+        ages.hear(heartbeat, nowMillis);
+    }
+
+    /** See {@link ReportAges#oldestSeconds}. */
+    public @Nullable Double oldestSeconds(Roster roster, long millis) {
+        return ages.oldestSeconds(roster.nodes(), millis);
+    }
+
+    /** Notes that the operator asks now whether a node can be spared. One that has just died still looks up. */
+    public void noteQuestion() {
+        askedAtMillis = nowMillis;
+    }
+
+    public boolean hasReportedSinceQuestion(String node) {
+        return ages.wasMadeAfter(node, askedAtMillis);
+    }
+
+    /** The nodes that are up, and can store more. */
+    public Set<String> ableToWrite(View view) {
+        return heard.keySet().stream()
+                .flatMap(node -> report(node).stream())
+                .filter(report -> !Impairment.anyIn(report, view, Impairment::stopsWrites))
+                .map(NodeReport::node)
+                .collect(Collectors.toSet());
+    }
+
+    /** They are empty while they change. */
+    public void noteControllerVoters(List<String> voters) {
+        controllerVoters = voters;
+    }
+
+    /** By the node's own report, and by what the other nodes know. None for a node that is not up. */
+    public Set<Impairment> impairments(String node, View view) {
+        return report(node).map(report -> impairments(report, view)).orElse(Set.of());
+    }
+
+    private Set<Impairment> impairments(NodeReport report, View view) {
+        Topology topology = view.topology();
+        Set<Impairment> found = Impairment.of(report, view);
+        if (report.counters().stream()
+                .filter(CounterCopy::lacksDays)
+                .allMatch(copy -> lacksDaysEverywhere(topology, copy.shard()))) {
+            found.remove(Impairment.MISSING_DAYS);
+        }
+        String node = report.node();
+        boolean lacksVote = topology.roster().controller().members().contains(node)
+                && !controllerVoters.isEmpty()
+                && !controllerVoters.contains(node);
+        if (lacksVote
+                || report.ledgers().stream()
+                        .flatMap(copy -> topology.ledger(copy.shard()).stream())
+                        .anyMatch(shard -> isSlowFollower(node, shard) || isLeftOut(node, shard))) {
+            found.add(Impairment.BEHIND_LEADER);
+        }
+        if (topology.peersOf(node)
+                .filter(peer -> !isUnderMaintenance(peer))
+                .flatMap(peer -> report(peer).stream())
+                .anyMatch(peer -> peer.cannotReach(node))) {
+            found.add(Impairment.BROKEN_LINK);
+        }
+        return found;
     }
 
     /** After a rescue, digests that were reported before it may come from rows that are lost. */
@@ -158,8 +228,7 @@ public final class NodeReports {
     }
 
     public boolean isSlowFollower(String node, LedgerShard shard) {
-        return copiesOf(shard).stream()
-                .anyMatch(copy -> copy.leader() && copy.laggards().contains(node));
+        return copiesOf(shard).stream().anyMatch(copy -> copy.findsSlow(node));
     }
 
     /** Whether a copy has been {@linkplain #behindIn behind} for so long that it should be replaced. */
@@ -196,10 +265,7 @@ public final class NodeReports {
     /** Whether a shard's leader has left a member out of the group, which therefore gets no entries. */
     public boolean isLeftOut(String node, LedgerShard shard) {
         return shard.placement().members().contains(node)
-                && copiesOf(shard).stream()
-                        .anyMatch(copy -> copy.leader()
-                                && !copy.members().isEmpty()
-                                && !copy.members().contains(node));
+                && copiesOf(shard).stream().anyMatch(copy -> copy.leavesOut(node));
     }
 
     /** Whether enough of a shard's nodes to commit by themselves are silent, and one may still hold its lease. */

@@ -26,17 +26,26 @@ public final class ReportAges {
         }
     }
 
+    boolean wasMadeAfter(String node, long millis) {
+        Long madeAfterMillis = madeAfterMillis(node);
+        return madeAfterMillis != null && madeAfterMillis > millis;
+    }
+
     /** Null until each of the nodes has reported twice. */
     public @Nullable Double oldestSeconds(List<NodeAddress> nodes, long nowMillis) {
         long oldestMillis = nowMillis;
         for (NodeAddress node : nodes) {
-            Heard last = newest.get(node.id());
-            Long madeAfterMillis = last == null ? null : last.madeAfterMillis();
+            Long madeAfterMillis = madeAfterMillis(node.id());
             if (madeAfterMillis == null) {
                 return null;
             }
             oldestMillis = Math.min(oldestMillis, madeAfterMillis);
         }
         return (nowMillis - oldestMillis) / 1000.0;
+    }
+
+    private @Nullable Long madeAfterMillis(String node) {
+        Heard last = newest.get(node);
+        return last == null ? null : last.madeAfterMillis();
     }
 }

@@ -2,6 +2,7 @@ package hushcount.server.control.status;
 
 import hushcount.formats.Minutes;
 import hushcount.server.admin.FailedAudit;
+import hushcount.server.admin.Impairment;
 import hushcount.server.admin.NodeReport;
 import hushcount.server.admin.NodeReport.CounterCopy;
 import hushcount.server.admin.NodeReport.LedgerCopy;
@@ -40,6 +41,7 @@ import java.util.stream.Stream;
 /** Tells the operator what is wrong, and what to do about it. */
 public record Diagnosis(ControllerState state, NodeReports nodeReports) {
     private static final int MOST_PROBLEMS = 100;
+    private static final String IMPAIRED = "impaired";
     private static final String ABANDON = "`hushcount admin abandon-day`, which ends today's releases where they stand";
     private static final String ABANDON_LOST =
             "`hushcount admin abandon-day DAY`, with the last UTC day on which the lost cluster ran. Counting resumes at the midnight that ends it.";
@@ -462,6 +464,10 @@ public record Diagnosis(ControllerState state, NodeReports nodeReports) {
         if (heard.get().diskNearlyFull()) {
             problems.add(node + " has a nearly full disk");
         }
+        nodeReports.impairments(node, state.view()).stream()
+                .filter(impairment -> stateWith(impairment).equals(Optional.of(IMPAIRED))
+                        && !heard.get().diskFailed())
+                .forEach(impairment -> problems.add(node + " " + impairment.words));
         heard.get().clock().warning().ifPresent(warning -> problems.add(node + ": " + warning));
         heard.get().memory().warning().ifPresent(warning -> problems.add(node + ": " + warning));
         heard.get().backlogs().forEach(backlog -> problems.add(node + ": " + backlog));
@@ -516,28 +522,27 @@ public record Diagnosis(ControllerState state, NodeReports nodeReports) {
         if (state.policy().revokedMembers().contains(node)) {
             return "revoked";
         }
-        if (heard.get().memory().full()) {
-            return "full";
-        }
-        boolean controllerWorks = heard.get().controller().ready()
-                || !state.topology().roster().controller().heldBy(node);
-        return controllerWorks && placedCopiesWork(node) && !new SharedFileCopies(state, nodeReports).lacksSome(node)
-                ? "up"
-                : "starting";
+        return nodeReports.impairments(node, state.view()).stream()
+                .flatMap(impairment -> stateWith(impairment).stream())
+                .findFirst()
+                .orElse("up");
     }
 
-    /** A report may also list copies that have just moved away. */
-    private boolean placedCopiesWork(String node) {
-        Topology topology = state.topology();
-        return topology.ledgers().stream()
-                        .filter(shard -> shard.placement().heldBy(node))
-                        .allMatch(shard -> nodeReports
-                                .ledger(node, shard.id())
-                                .filter(LedgerCopy::ready)
-                                .isPresent())
-                && IntStream.range(0, topology.counters().size())
-                        .filter(shard -> topology.counters().get(shard).heldBy(node))
-                        .allMatch(shard -> nodeReports.caughtUp(topology, shard, node));
+    /** A wrong clock is only listed as a problem, since the node does all its work by the others' time. */
+    private static Optional<String> stateWith(Impairment impairment) {
+        return switch (impairment) {
+            case FAILED_DISK -> Optional.of("gone");
+            case FULL_DISK, FULL_MEMORY -> Optional.of("full");
+            case MISSING_FILES,
+                    CONTROLLER_COPY,
+                    LEDGER_COPY,
+                    COUNTER_COPY,
+                    MISSING_DAYS,
+                    ARRIVING_COPY,
+                    BEHIND_LEADER -> Optional.of("starting");
+            case STALLED_DISK, BROKEN_LINK -> Optional.of(IMPAIRED);
+            case WRONG_CLOCK -> Optional.empty();
+        };
     }
 
     private boolean agreed(int shard, int minute) {

@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** Tells the operator which nodes their groups have left out. Such a node is not up, whatever it holds. */
+/** Tells the operator which nodes their groups have left out. */
 public final class ShrunkGroups {
     private final Map<String, List<String>> groupsByNode = new TreeMap<>();
 
@@ -28,9 +28,8 @@ public final class ShrunkGroups {
     public Status addTo(Status status) {
         Status noted = status;
         for (Map.Entry<String, List<String>> node : groupsByNode.entrySet()) {
-            noted = noted.withStarting(node.getKey())
-                    .withProblem(node.getKey() + " is left out of " + String.join(", ", node.getValue())
-                            + " until it is back and has caught up; until then they need their other nodes");
+            noted = noted.withProblem(node.getKey() + " is left out of " + String.join(", ", node.getValue())
+                    + " until it is back and has caught up; until then they need their other nodes");
         }
         return noted;
     }

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import hushcount.fixtures.KnownBug;
 import hushcount.server.admin.AdminRequest;
+import hushcount.server.admin.Impairment;
 import hushcount.server.admin.Refusal;
 import hushcount.server.control.PaperCluster;
 import hushcount.server.control.status.Diagnosis;
@@ -59,9 +59,8 @@ class MaintenanceTest {
         String lagging = shard.placement().members().get(2);
         cluster.gated.add(lagging);
         begin(shard.placement().members().get(1));
-        cluster.settle();
-        assertThat(maintenance().describe().waitingFor())
-                .contains("ledger " + shard.id() + " is catching up on " + lagging);
+        reportAnew();
+        assertThat(maintenance().describe().waitingFor()).contains(lagging + " " + Impairment.LEDGER_COPY.words);
 
         cluster.gated.clear();
         cluster.settle();
@@ -85,12 +84,38 @@ class MaintenanceTest {
     }
 
     @Test
-    @KnownBug(ids = "O261", shownBy = "a stop beside a full disk")
     void aNodeIsRefusedBesideAFullDisk() {
         cluster.fullDisks.addAll(List.of("n2", "n5"));
+        cluster.report((_, _) -> List.of());
         assertThat(catchThrowable(() -> begin("n1")))
                 .as("the refusal of a stop beside a full disk")
                 .isInstanceOf(Refusal.class);
+    }
+
+    @Test
+    void aNodeThatDiedJustBeforeTheOrderIsNotCountedOn() {
+        cluster.down.add("n2");
+        begin("n1");
+        for (int second = 0; second < 10; second++) {
+            assertThat(maintenance().describe().waitingFor()).anyMatch(reason -> reason.startsWith("n2 "));
+            cluster.plan();
+        }
+    }
+
+    @Test
+    void aStopWaitsForASlowFollowerAndForAMemberThatTheControllerHasLeftOut() {
+        begin("n1");
+        cluster.slow.add("n2");
+        cluster.nodeReports.noteControllerVoters(List.of("n1", "n2", "n4", "n5", "n6"));
+        reportAnew();
+        assertThat(maintenance().describe().waitingFor())
+                .contains("n2 " + Impairment.BEHIND_LEADER.words, "n3 " + Impairment.BEHIND_LEADER.words);
+    }
+
+    /** The first report after an order may have been made before it. */
+    private void reportAnew() {
+        cluster.plan();
+        cluster.plan();
     }
 
     private void begin(String... nodes) {
