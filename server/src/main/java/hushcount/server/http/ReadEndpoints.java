@@ -336,10 +336,6 @@ final class ReadEndpoints {
         return access.lookUps(exchange.token(), stops, room);
     }
 
-    private Listings listings(Exchange exchange, Release release) {
-        return access.listings(exchange.token(), release.minute(), new ReadRoom(exchange));
-    }
-
     private void privacy(Exchange exchange) {
         Query query = new Query(exchange, Set.of());
         int day = Objects.requireNonNullElseGet(query.day("day"), privacy::today);

@@ -8,7 +8,6 @@ import hushcount.cli.api.Api;
 import hushcount.cli.e2e.Drill;
 import hushcount.cli.e2e.Play;
 import hushcount.cli.local.LocalNode;
-import hushcount.fixtures.KnownBug;
 import hushcount.fixtures.Lengthy;
 import hushcount.fixtures.LoopDisk;
 import hushcount.server.identity.Role;
