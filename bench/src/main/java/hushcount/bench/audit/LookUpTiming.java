@@ -166,10 +166,6 @@ public final class LookUpTiming implements Callable<Void> {
     static Runnable expectingOk(Supplier<Api.Response> request) {
         return () -> {
             Api.Response answer = request.get();
-            // An overloaded node turns some callers away, whichever keys they ask for.
-            while (answer.status() == 429) {
-                answer = request.get();
-            }
             if (answer.status() != 200) {
                 throw new Failure("a read failed: " + answer.body());
             }

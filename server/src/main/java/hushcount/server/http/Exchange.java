@@ -2,6 +2,7 @@ package hushcount.server.http;
 
 import hushcount.server.admin.Refusal;
 import hushcount.server.identity.Token;
+import hushcount.server.read.release.Exposure;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
@@ -39,8 +40,8 @@ record Exchange(
     }
 
     /** Returns how long the look-up must wait, or refuses it with 429. */
-    Duration admitLookUp(int keys) {
-        return Objects.requireNonNull(caller).limits().admitLookUp(token(), keys);
+    Duration admitLookUp(Exposure exposure) {
+        return Objects.requireNonNull(caller).limits().admitLookUp(token(), exposure);
     }
 
     /** Claims heap until the answer is written, or refuses with 429. */

@@ -117,7 +117,6 @@ public final class HttpApi implements AutoCloseable {
                 new TokenLimits(
                         System::nanoTime,
                         () -> releases.view().topology().roster().nodes().size(),
-                        () -> TokenLimits.keysOfOneListener(releases.view().schedule()),
                         new SecureRandom()),
                 health::strainsForVerdicts,
                 config.genesis().onTestClock(),

@@ -1,6 +1,7 @@
 package hushcount.server.http;
 
 import hushcount.server.admin.Refusal;
+import hushcount.server.read.release.Exposure;
 import hushcount.server.read.release.Room;
 
 /** Takes a read's heap from its lane, in steps. The first step is free, so that small reads never wait for large ones. */
@@ -58,8 +59,8 @@ final class ReadRoom implements Room {
     }
 
     @Override
-    public void admitLookUp(int keys) {
-        await(() -> Thread.sleep(exchange.admitLookUp(keys)));
+    public void admitLookUp(Exposure exposure) {
+        await(() -> Thread.sleep(exchange.admitLookUp(exposure)));
     }
 
     private static void await(Wait wait) {

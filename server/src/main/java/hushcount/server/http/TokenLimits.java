@@ -1,18 +1,17 @@
 package hushcount.server.http;
 
-import hushcount.privacy.Parameters;
-import hushcount.privacy.Publishing;
-import hushcount.privacy.Rise;
 import hushcount.server.identity.Role;
 import hushcount.server.identity.Token;
-import hushcount.server.view.Schedule;
+import hushcount.server.read.release.Exposure;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
+import java.util.stream.DoubleStream;
 
 /**
  * How fast each analyst's token may read on this node. Operators are trusted, and have no limits.
@@ -22,7 +21,10 @@ import java.util.stream.IntStream;
  * tries. What n tries of k keys tell grows with n·k², so a token has a budget of that for prompt look-ups. Beyond the budget, a
  * look-up is charged some c of a second allowance, and first waits for a random time whose variance grows with k²/c. So what it tells
  * is in step with its charge. Here k is at most the number of keys that the caps let one listener touch.
- * docs/internals/privacy-audit.md, "Limits on look-ups", works out what is left.
+ *
+ * <p>The allowances flow back, but a day may stay readable for years. So what a token has asked of each day is also added up. A day
+ * gets one day's prompt allowance in all. Once it has had one day's charges, the waits grow in step with its charges, and all later
+ * look-ups together tell no more than those first ones. docs/internals/privacy-audit.md, "Limits on look-ups", works out what is left.
  */
 final class TokenLimits {
     static final int USUAL_READS_PER_SECOND = 1000;
@@ -50,7 +52,26 @@ final class TokenLimits {
 
     private static final long SECONDS_PER_DAY = Duration.ofDays(1).toSeconds();
 
-    private record Allowances(Allowance reads, Allowance keys, Allowance prompt) {}
+    private static final double PROMPT_FOR_A_DAY = PROMPT_BURST + PROMPT_PER_DAY;
+    private static final double KEYS_FOR_A_DAY = KEYS_BURST + KEYS_PER_SECOND * SECONDS_PER_DAY;
+
+    private record Allowances(
+            Allowance reads, Allowance keys, Allowance prompt, SumsByDay keysByDay, SumsByDay promptByDay) {}
+
+    private static final class SumsByDay {
+        private final Map<Integer, Double> sums = new HashMap<>();
+
+        double largestOf(List<Integer> days) {
+            return days.stream()
+                    .mapToDouble(day -> sums.getOrDefault(day, 0.0))
+                    .max()
+                    .orElse(0);
+        }
+
+        void add(List<Integer> days, double amount) {
+            days.forEach(day -> sums.merge(day, amount, Double::sum));
+        }
+    }
 
     /** A refusal that says when to ask again. */
     static final class Exceeded extends RuntimeException {
@@ -78,34 +99,13 @@ final class TokenLimits {
 
     private final LongSupplier nanoTime;
     private final IntSupplier nodes;
-    private final IntSupplier keysOfOneListener;
     private final RandomGenerator random;
 
     /** @param random must be unpredictable, and safe for many threads */
-    TokenLimits(LongSupplier nanoTime, IntSupplier nodes, IntSupplier keysOfOneListener, RandomGenerator random) {
+    TokenLimits(LongSupplier nanoTime, IntSupplier nodes, RandomGenerator random) {
         this.nanoTime = nanoTime;
         this.nodes = nodes;
-        this.keysOfOneListener = keysOfOneListener;
         this.random = random;
-    }
-
-    /** The most keys that one listener can touch on a day that is still open. A test's epsilon protects nobody, and sets no limit. */
-    static int keysOfOneListener(Schedule schedule) {
-        return schedule.days().reversed().stream()
-                .takeWhile(day -> !day.closed())
-                .map(day -> day.plan().calibration())
-                .filter(day -> day.parameters().epsilon() <= Parameters.MAX_PRODUCTION_EPSILON)
-                .mapToInt(day -> (day.parameters().mostKeysTouched() - pointsOfDailyRollups(day.parameters()))
-                        * Rise.factorOf(day.rises(), day.rises().size()))
-                .reduce(ALWAYS_CHARGED_KEYS, Math::max);
-    }
-
-    /** Their keys cannot be read while their day is open. */
-    private static int pointsOfDailyRollups(Parameters day) {
-        return IntStream.range(0, day.keys().size())
-                .filter(key -> day.keys().get(key).rule().publishing() == Publishing.DAILY)
-                .map(key -> day.capsOf(key).points())
-                .sum();
     }
 
     void admitRead(Token token) {
@@ -121,28 +121,44 @@ final class TokenLimits {
     }
 
     /** Returns how long the look-up must wait before it starts its work. */
-    Duration admitLookUp(Token token, int keys) {
+    Duration admitLookUp(Token token, Exposure exposure) {
         if (token.role() != Role.ANALYST) {
             return Duration.ZERO;
         }
-        double counted = Math.min(keys, keysOfOneListener.getAsInt());
+        Allowances its = of(token);
         double share = Math.min(1, NODES_WITH_WHOLE_LIMITS / Math.min(nodes.getAsInt(), MOST_SHARING_NODES));
         long now = nanoTime.getAsLong();
-        double charge = chargeFor(counted, of(token).keys, share, now);
-        Duration wait = of(token).keys.take(charge, share * KEYS_PER_SECOND, share * KEYS_BURST, now);
-        if (wait.isPositive()) {
-            throw new Exceeded("look-ups", wait);
+        synchronized (its) {
+            double charge = chargeFor(exposure.keys(), its.keys, share, now);
+            Duration wait = its.keys.take(charge, share * KEYS_PER_SECOND, share * KEYS_BURST, now);
+            if (wait.isPositive()) {
+                throw new Exceeded("look-ups", wait);
+            }
+            if (takePrompt(its, exposure, share, now)) {
+                return Duration.ZERO;
+            }
+            its.keysByDay.add(exposure.days(), charge / share);
+            double stretch = Math.max(1, its.keysByDay.largestOf(exposure.days()) / KEYS_FOR_A_DAY);
+            return randomWait(stretch * exposure.keys() / Math.sqrt(Math.max(1, charge)));
         }
-        boolean prompt = of(token)
-                .prompt
-                .take(counted * counted, share * PROMPT_PER_DAY / SECONDS_PER_DAY, share * PROMPT_BURST, now)
-                .isZero();
-        double parts = 0;
-        for (int part = 0; part < WAIT_PARTS && !prompt; part++) {
-            parts += random.nextExponential();
+    }
+
+    private static boolean takePrompt(Allowances its, Exposure exposure, double share, long now) {
+        double cost = Math.pow(exposure.keys(), 2);
+        boolean isPrompt = its.promptByDay.largestOf(exposure.days()) + cost / share <= PROMPT_FOR_A_DAY
+                && its.prompt
+                        .take(cost, share * PROMPT_PER_DAY / SECONDS_PER_DAY, share * PROMPT_BURST, now)
+                        .isZero();
+        if (isPrompt) {
+            its.promptByDay.add(exposure.days(), cost / share);
         }
-        return Duration.ofNanos(
-                Math.round(parts * WAIT_PART_NANOS_FOR_ONE_KEY * counted / Math.sqrt(Math.max(1, charge))));
+        return isPrompt;
+    }
+
+    private Duration randomWait(double timesThatOfOneKey) {
+        double parts =
+                DoubleStream.generate(random::nextExponential).limit(WAIT_PARTS).sum();
+        return Duration.ofNanos(Math.round(parts * WAIT_PART_NANOS_FOR_ONE_KEY * timesThatOfOneKey));
     }
 
     /** The more it is charged, the less a look-up has to wait. */
@@ -156,7 +172,8 @@ final class TokenLimits {
     private Allowances of(Token token) {
         return byName.computeIfAbsent(token.name(), _ -> {
             long now = nanoTime.getAsLong();
-            return new Allowances(new Allowance(now), new Allowance(now), new Allowance(now));
+            return new Allowances(
+                    new Allowance(now), new Allowance(now), new Allowance(now), new SumsByDay(), new SumsByDay());
         });
     }
 }

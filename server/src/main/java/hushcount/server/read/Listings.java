@@ -18,6 +18,7 @@ import hushcount.server.read.keys.Bridge;
 import hushcount.server.read.keys.KeyListBody;
 import hushcount.server.read.lookup.RowReadings;
 import hushcount.server.read.release.DayKeys;
+import hushcount.server.read.release.Exposure;
 import hushcount.server.read.release.Period;
 import hushcount.server.read.release.Release;
 import hushcount.server.read.release.Room;
@@ -331,7 +332,7 @@ public final class Listings {
         Bridge bridge = new Bridge(stop, stop.release().keys(), editions);
         List<byte[]> keys = listedOnAnyDay(stop, selection, filter, bridge);
         // A key that was listed only yesterday is looked up today like one that the analyst named.
-        room.admitLookUp(keys.size());
+        room.admitLookUp(Exposure.of(keys.size(), stop));
         return inRuns(keys, stop, bridge).stream().flatMap(some -> {
             room.takeTurn();
             RowReadings readings = new RowReadings(lookUp, room, editions, List.of(stop), some);

@@ -16,6 +16,7 @@ import hushcount.server.read.lookup.Movers;
 import hushcount.server.read.lookup.Readings;
 import hushcount.server.read.lookup.RowReadings;
 import hushcount.server.read.release.Counted;
+import hushcount.server.read.release.Exposure;
 import hushcount.server.read.release.Period;
 import hushcount.server.read.release.Release;
 import hushcount.server.read.release.Room;
@@ -68,7 +69,7 @@ public final class LookUps {
         Optional<RecentLookUps.Found> known = recent.rows().get(name);
         if (known.isPresent()) {
             // The limits and the deadline hold all the same, so that they do not show what other analysts have asked.
-            lookUp(1).finish();
+            lookUp(Exposure.of(1, stop.getFirst())).finish();
             return withDetails(
                     known.get().layout().table(Map.of(), Stream.of(known.get().reading())));
         }
@@ -211,23 +212,24 @@ public final class LookUps {
         Movers movers = new Movers(earlier, period, editions);
         KeyList keys = body.keysOf(period.end(), KeyCompletion.ofChanges(movers.stops(), editions), room);
         room.reserve((long) Math.max(keys.encoded().size(), keys.groups().size()) * Movers.HEAP_BYTES_PER_ROW);
-        Readings readings =
-                new Readings(lookUp(keys.encoded().size()), room, movers.stops(), period.end(), keys.encoded(), false);
+        SteadyLookUp lookUp = lookUp(Exposure.of(keys.encoded(), period.end(), movers.stops()));
+        Readings readings = new Readings(lookUp, room, movers.stops(), period.end(), keys.encoded(), false);
         readings.requireNoGuess(editions);
         return withDetails(movers.rank(readings, keys, body.groupBy()));
     }
 
     /** The keys are in the encoding of the first stop's day. */
     private RowReadings read(List<Stop> stops, List<byte[]> keys) {
-        RowReadings readings = new RowReadings(lookUp(keys.size()), room, editions, stops, keys);
+        SteadyLookUp lookUp = lookUp(Exposure.of(keys, stops.getFirst().release(), stops));
+        RowReadings readings = new RowReadings(lookUp, room, editions, stops, keys);
         readings.requireNoGuess();
         return readings;
     }
 
     /** Any wait lies within the look-up, so that its deadline rounds the wait and the work together. */
-    private SteadyLookUp lookUp(int keys) {
+    private SteadyLookUp lookUp(Exposure exposure) {
         SteadyLookUp lookUp = new SteadyLookUp(env, counters, recent.estimators());
-        room.admitLookUp(keys);
+        room.admitLookUp(exposure);
         return lookUp;
     }
 

@@ -3,12 +3,14 @@ package hushcount.server.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.env.Environment;
+import hushcount.formats.Minutes;
 import hushcount.server.identity.Grant;
 import hushcount.server.identity.Role;
 import hushcount.server.identity.Token;
 import hushcount.server.read.LookUps;
 import hushcount.server.read.edition.Editions;
 import hushcount.server.read.keys.KeyListBody;
+import hushcount.server.read.release.Exposure;
 import hushcount.server.read.release.Period;
 import hushcount.server.read.release.Release;
 import hushcount.server.read.release.Releases;
@@ -39,7 +41,7 @@ class RateLimitTest extends WithStagedNode {
 
     @Test
     void everyKindOfLookUpCountsItsKeys() {
-        List<Integer> counted = new ArrayList<>();
+        List<Exposure> counted = new ArrayList<>();
         Room room = new Room() {
             @Override
             public void reserve(long bytes) {}
@@ -51,8 +53,8 @@ class RateLimitTest extends WithStagedNode {
             public void takeTurn() {}
 
             @Override
-            public void admitLookUp(int keys) {
-                counted.add(keys);
+            public void admitLookUp(Exposure exposure) {
+                counted.add(exposure);
             }
         };
         Release release = new Releases(Environment.SYSTEM, node.controller, node.controller).latest();
@@ -68,6 +70,7 @@ class RateLimitTest extends WithStagedNode {
         lookUps.series(timeline, two, false);
         lookUps.movers(hour.shiftedBack(60), hour, two);
 
-        assertThat(counted).containsExactly(1, 1, 2, 2, 2);
+        assertThat(counted).extracting(Exposure::keys).containsExactly(1, 1, 2, 2, 2);
+        assertThat(counted).allMatch(exposure -> exposure.days().contains(Minutes.day(release.minute())));
     }
 }

@@ -7,8 +7,10 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import hushcount.server.identity.Grant;
 import hushcount.server.identity.Role;
 import hushcount.server.identity.Token;
+import hushcount.server.read.release.Exposure;
 import java.time.Duration;
 import java.util.DoubleSummaryStatistics;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
@@ -28,7 +30,8 @@ class TokenLimitsTest {
     private final AtomicLong now = new AtomicLong();
     private int nodes = 3;
     private int points = 100;
-    private final TokenLimits limits = new TokenLimits(now::get, () -> nodes, () -> points, new SplittableRandom(1));
+    private List<Integer> days = List.of(0);
+    private final TokenLimits limits = new TokenLimits(now::get, () -> nodes, new SplittableRandom(1));
 
     /**
      * The analyst asks every node for the same keys all day, as fast as she is let. Each answer's signal is the keys' extra work,
@@ -54,20 +57,56 @@ class TokenLimitsTest {
         points = 16_000;
         Duration waited = Duration.ZERO;
         for (int minute = 0; minute < 1440; minute++, now.addAndGet(60 * SECOND)) {
-            waited = waited.plus(limits.admitLookUp(ANALYST, 2000));
-            assertThat(limits.admitLookUp(ANALYST, 1)).isZero();
+            waited = waited.plus(lookUp(ANALYST, 2000));
+            assertThat(lookUp(ANALYST, 1)).isZero();
         }
         assertThat(waited.dividedBy(1440)).isBetween(Duration.ofMillis(800), Duration.ofSeconds(1));
     }
 
+    /** Without the sums by day, z would pass 3 in 40 days. It tends to 0.75. */
+    @ParameterizedTest
+    @CsvSource({"100, 3, 40", "100, 48, 400", "16000, 3, 400"})
+    void norDoesAskingAboutOneDayForAsLongAsItIsKept(int keys, int nodes, int retainedDays) {
+        points = keys;
+
+        assertThat(separationAfter(retainedDays, keys, nodes)).isLessThan(0.8);
+    }
+
+    @Test
+    void aDayThatWasAskedAboutTooOftenSlowsOnlyTheLookUpsThatReadIt() {
+        var _ = separationAfter(30, 100, 48);
+        now.addAndGet(5 * DAY);
+
+        days = List.of(1);
+        assertThat(lookUp(ANALYST, 100)).isZero();
+        days = List.of(1, 0);
+        assertThat(lookUp(ANALYST, 100)).isGreaterThan(Duration.ofSeconds(1));
+    }
+
+    private Duration lookUp(Token token, int keys) {
+        return limits.admitLookUp(token, new Exposure(Math.min(keys, points), days));
+    }
+
     private double separationAfterADay(int keys, int nodes) {
+        return separationAfter(1, keys, nodes);
+    }
+
+    private double separationAfter(int daysOfAsking, int keys, int nodes) {
         this.nodes = nodes;
+        double information = 0;
+        for (int day = 1; day <= daysOfAsking; day++) {
+            information += informationUntil(day * DAY, keys);
+        }
+        return keys * PLAYED_NANOS * Math.sqrt(nodes * information);
+    }
+
+    private double informationUntil(long endNanos, int keys) {
         long prompt = 0;
         DoubleSummaryStatistics waits = new DoubleSummaryStatistics();
         double squares = 0;
-        while (now.get() < DAY) {
+        while (now.get() < endNanos) {
             try {
-                double wait = limits.admitLookUp(ANALYST, keys).toNanos();
+                double wait = lookUp(ANALYST, keys).toNanos();
                 if (wait == 0) {
                     prompt++;
                 } else {
@@ -81,8 +120,7 @@ class TokenLimitsTest {
 
         double variance = squares / waits.getCount() - waits.getAverage() * waits.getAverage();
         // A shift of a gamma distribution of shape 4 has the Fisher information 2 / variance.
-        double information = prompt / (JITTER_NANOS * JITTER_NANOS) + waits.getCount() * 2 / variance;
-        return keys * PLAYED_NANOS * Math.sqrt(nodes * information);
+        return prompt / (JITTER_NANOS * JITTER_NANOS) + waits.getCount() * 2 / variance;
     }
 
     @Test
@@ -90,17 +128,17 @@ class TokenLimitsTest {
         for (int minute = 0; minute < 1440; minute++, now.addAndGet(60 * SECOND)) {
             // Two dashboards, with their rankings and charts.
             for (int keys : new int[] {12, 1, 1, 1, 1, 12, 1, 1, 1, 1}) {
-                assertThat(limits.admitLookUp(ANALYST, keys)).isZero();
+                assertThat(lookUp(ANALYST, keys)).isZero();
             }
         }
         Token reports = Token.of("reports", Role.ANALYST, "b");
         Duration waited = Duration.ZERO;
         for (int second = 0; second < 86_400; second++, now.addAndGet(SECOND)) {
             limits.admitRead(reports);
-            waited = waited.plus(limits.admitLookUp(reports, 250_000));
+            waited = waited.plus(lookUp(reports, 250_000));
         }
         assertThat(waited.dividedBy(86_400)).isBetween(Duration.ofMillis(190), Duration.ofMillis(210));
-        assertThat(limits.admitLookUp(reports, 1)).isZero();
+        assertThat(lookUp(reports, 1)).isZero();
     }
 
     @Test
@@ -108,17 +146,16 @@ class TokenLimitsTest {
         nodes = 1000;
         TokenLimits.Exceeded refusal = catchThrowableOfType(TokenLimits.Exceeded.class, () -> {
             for (int request = 0; request < 1000; request++) {
-                limits.admitLookUp(ANALYST, 100);
-                assertThat(limits.admitLookUp(Token.of("root", Role.OPERATOR, "c"), 100))
-                        .isZero();
+                lookUp(ANALYST, 100);
+                assertThat(lookUp(Token.of("root", Role.OPERATOR, "c"), 100)).isZero();
             }
         });
 
-        assertThat(limits.admitLookUp(Token.of("bo", Role.ANALYST, "b"), 100)).isZero();
+        assertThat(lookUp(Token.of("bo", Role.ANALYST, "b"), 100)).isZero();
         now.addAndGet((refusal.retryAfterSeconds() - 1) * SECOND);
-        assertThatThrownBy(() -> limits.admitLookUp(ANALYST, 100)).isInstanceOf(TokenLimits.Exceeded.class);
+        assertThatThrownBy(() -> lookUp(ANALYST, 100)).isInstanceOf(TokenLimits.Exceeded.class);
         now.addAndGet(SECOND);
-        assertThat(limits.admitLookUp(ANALYST, 100)).isPositive();
+        assertThat(lookUp(ANALYST, 100)).isPositive();
     }
 
     @Test

@@ -4,6 +4,7 @@ import hushcount.server.read.edition.Editions;
 import hushcount.server.read.figure.Reading;
 import hushcount.server.read.figure.SteadyLookUp;
 import hushcount.server.read.keys.Bridge;
+import hushcount.server.read.release.Exposure;
 import hushcount.server.read.release.Release;
 import hushcount.server.read.release.Room;
 import hushcount.server.read.release.Span;
@@ -41,11 +42,12 @@ public final class RowReadings {
             if (stop.period() != null) {
                 Bridge bridge = new Bridge(stop, shown.keys(), editions);
                 if (keys.stream().anyMatch(bridge::carries)) {
-                    room.admitLookUp(Math.toIntExact(keys.stream()
+                    long parts = keys.stream()
                             .filter(bridge::carries)
                             .flatMap(bridge::partsOf)
                             .limit(Readings.MOST_VALUES)
-                            .count()));
+                            .count();
+                    room.admitLookUp(Exposure.of(Math.toIntExact(parts), stop));
                     bridged.put(position, new BridgedChanges(lookUp, room, stop, shown, keys, bridge));
                     direct.set(position, new Stop(stop.release(), null));
                 }

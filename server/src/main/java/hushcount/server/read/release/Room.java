@@ -32,6 +32,6 @@ public interface Room {
     /** Names how the answer can go on with next to no heap, which a slow reader's may have to. */
     default void offerToShrink(Runnable shrink) {}
 
-    /** Counts a look-up of so many keys that the analyst chose against her token's limits, which may make it wait. */
-    default void admitLookUp(int keys) {}
+    /** Counts a look-up against the token's limits, which may make it wait. */
+    default void admitLookUp(Exposure exposure) {}
 }

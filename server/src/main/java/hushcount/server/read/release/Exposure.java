@@ -1,0 +1,58 @@
+package hushcount.server.read.release;
+
+import hushcount.formats.Minutes;
+import hushcount.privacy.Calibration;
+import hushcount.privacy.KeyCodec;
+import hushcount.privacy.Parameters;
+import hushcount.privacy.Publishing;
+import hushcount.privacy.Rise;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * What the duration of a look-up could tell about one listener.
+ *
+ * @param keys the most of the look-up's keys that the caps let her touch in a day
+ * @param days those that it reads
+ */
+public record Exposure(int keys, List<Integer> days) {
+    private static final int ALWAYS_COUNTED_KEYS = 100;
+
+    /** For keys that the analyst has named, in the encoding of the release's day. */
+    public static Exposure of(List<byte[]> keys, Release encoding, List<Stop> stops) {
+        return of(
+                keys.size(),
+                stops,
+                keys.stream().anyMatch(key -> isDaily(encoding.parameters(), KeyCodec.keyIndex(key, 0))));
+    }
+
+    /** For keys that are listed, or that stand in for a rollup's. */
+    public static Exposure of(int keys, Stop stop) {
+        return of(keys, List.of(stop), false);
+    }
+
+    private static Exposure of(int keys, List<Stop> stops, boolean readsDailyRollup) {
+        List<Release> days = Release.lastOfEachDay(Stop.daysOf(stops));
+        int ofOneListener = days.stream()
+                // A test's epsilon protects nobody.
+                .filter(day -> day.parameters().epsilon() <= Parameters.MAX_PRODUCTION_EPSILON)
+                .mapToInt(day -> keysOfOneListener(day.calibration(), readsDailyRollup))
+                .reduce(ALWAYS_COUNTED_KEYS, Math::max);
+        return new Exposure(
+                Math.min(keys, ofOneListener),
+                days.stream().map(day -> Minutes.day(day.minute())).toList());
+    }
+
+    private static int keysOfOneListener(Calibration day, boolean withDailyRollups) {
+        Parameters parameters = day.parameters();
+        return Rise.factorOf(day.rises(), day.rises().size())
+                * IntStream.range(0, parameters.keys().size())
+                        .filter(key -> withDailyRollups || !isDaily(parameters, key))
+                        .map(key -> parameters.capsOf(key).points())
+                        .sum();
+    }
+
+    private static boolean isDaily(Parameters day, int keyIndex) {
+        return keyIndex < day.keys().size() && day.keys().get(keyIndex).rule().publishing() == Publishing.DAILY;
+    }
+}
