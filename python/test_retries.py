@@ -13,6 +13,7 @@ from http.client import HTTPConnection
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from importlib import import_module
 from io import StringIO
+from pathlib import Path
 from unittest.mock import patch
 
 import hushcount
@@ -29,6 +30,21 @@ def self_signed(file: str) -> ssl.SSLContext:
     subprocess.run(["openssl", *options, "-keyout", f"{file}.key", "-out", file], check=True, capture_output=True)
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
     context.load_cert_chain(file, f"{file}.key")
+    return context
+
+
+def signed_by_a_join_secret(folder: str) -> ssl.SSLContext:
+    signer: list[str] = []
+    for name in "cluster", "secret", "node":
+        files = ["-keyout", f"{folder}/{name}.key", "-out", f"{folder}/{name}.pem"]
+        extension = "subjectAltName=IP:127.0.0.1" if name == "node" else "keyUsage=keyCertSign"
+        options = f"req -x509 -newkey rsa:2048 -nodes -subj /CN={name} -addext {extension}".split()
+        subprocess.run(["openssl", *options, *files, *signer], check=True, capture_output=True)
+        signer = ["-CAkey", files[1], "-CA", files[3]]
+    chain = Path(folder, "node.pem")
+    chain.write_text(chain.read_text() + Path(folder, "secret.pem").read_text())
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(chain, f"{folder}/node.key")
     return context
 
 
@@ -172,6 +188,19 @@ class Retries(unittest.TestCase):
             self.assertEqual(len(hushcount.Client([bad, sound], "token", ca=f"{folder}/ca.pem").counts({})), 1)
             with self.assertRaises(ssl.SSLCertVerificationError):
                 hushcount.Client(bad, "token", ca=f"{folder}/ca.pem").counts({})
+
+    def test_a_node_with_a_retired_join_secret_is_sent_nothing(self) -> None:
+        with tempfile.TemporaryDirectory() as folder:
+            url = "https://" + self.serve((200, {"rows": [{}]}), tls=signed_by_a_join_secret(folder))
+            ca = Path(folder, "cluster.pem")
+            line = "CN={} refuses join secrets from before {}-01-01T00:00:00Z\n"
+
+            ca.write_text(line.format("cluster", 2000) + line.format("another", 2999) + ca.read_text())
+            self.assertEqual(len(hushcount.Client(url, "token", ca=str(ca)).counts({})), 1)
+            ca.write_text(line.format("cluster", 2999) + ca.read_text())
+            with self.assertRaisesRegex(ssl.SSLCertVerificationError, "retired join secret"):
+                hushcount.Client(url, "token", ca=str(ca), patience=0).counts({})
+            self.assertEqual(len(self.bodies), 1)
 
     def test_a_read_waits_out_an_outage_but_not_a_refusal(self) -> None:
         rows = [{"track": "007", "count": None}, {"track": "NA", "count": 3}]

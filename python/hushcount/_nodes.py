@@ -14,6 +14,8 @@ from dataclasses import dataclass
 from typing import Any
 from urllib.parse import SplitResult, urlsplit
 
+from ._trust import Trust
+
 _CONNECT_SECONDS = 3
 _BETWEEN_PROBES_SECONDS = 2
 _FIRST_PAUSE_SECONDS = 0.1
@@ -77,7 +79,7 @@ class Nodes:
             if not _keeps_token_secret(url):
                 raise ValueError(f"{url.geturl()} must start with https://, or on loopback with http://")
         self._token = token.strip()
-        self._tls = ssl.create_default_context(cafile=ca)
+        self._trust = Trust(ca)
         self._patience = patience
         self._lock = threading.Lock()
         # The one that failed last comes last. The list is replaced and never changed, so reading it takes no lock.
@@ -168,6 +170,7 @@ class Nodes:
     def _connect(self, url: SplitResult, connection: http.client.HTTPConnection) -> None:
         try:
             connection.connect()
+            self._trust.refuse_retired(connection.sock)
         except OSError as error:
             if url in self._given or isinstance(error, ssl.SSLCertVerificationError):
                 raise
@@ -191,7 +194,7 @@ class Nodes:
 
     def _connection_to(self, url: SplitResult) -> http.client.HTTPConnection:
         if url.scheme == "https":
-            return http.client.HTTPSConnection(url.netloc, timeout=_CONNECT_SECONDS, context=self._tls)
+            return http.client.HTTPSConnection(url.netloc, timeout=_CONNECT_SECONDS, context=self._trust.context)
         return http.client.HTTPConnection(url.netloc, timeout=_CONNECT_SECONDS)
 
 

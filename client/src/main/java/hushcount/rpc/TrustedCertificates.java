@@ -13,7 +13,9 @@ import java.security.cert.X509Certificate;
 import java.util.List;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManager;
 import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509ExtendedTrustManager;
 
 /** TLS contexts that trust the authorities in a PEM file, and no others. */
 public final class TrustedCertificates {
@@ -30,7 +32,9 @@ public final class TrustedCertificates {
             TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
             trust.init(anchors);
             SSLContext context = SSLContext.getInstance("TLS");
-            context.init(identity, trust.getTrustManagers(), null);
+            TrustManager checks = new TrustUnlessRetired(
+                    (X509ExtendedTrustManager) trust.getTrustManagers()[0], RetiredSecrets.in(authorityFile));
+            context.init(identity, new TrustManager[] {checks}, null);
             return context;
         } catch (GeneralSecurityException e) {
             throw new IOException("cannot set up TLS from " + authorityFile + ": " + e.getMessage(), e);

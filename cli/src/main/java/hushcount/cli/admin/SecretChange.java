@@ -56,9 +56,12 @@ final class SecretChange {
         System.out.printf(
                 "Give %s to every node that runs with --join. No restart is needed.%n", directory.joinSecretFile());
         retire(api, validFrom);
+        Path trusted = Access.caFile(directory.root());
+        directory.authority().retireDelegatesIn(trusted, validFrom);
         Files.deleteIfExists(unfinished);
         System.out.println(
                 "The older secrets are refused from now on. 'hushcount admin audit' shows who has joined with them.");
+        System.out.printf("Give %s to your clients again, so that they refuse them too.%n", trusted);
     }
 
     /** Keeps an unfinished change from being resumed, since its secret may have got out. Returns whether there was one. */

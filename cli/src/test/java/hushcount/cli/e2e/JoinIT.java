@@ -58,6 +58,10 @@ class JoinIT {
             Files.copy(newest, mounted, StandardCopyOption.REPLACE_EXISTING);
             assertThat(drill.run("admin", "new-join-secret", "--resume").ok()).contains("refused from now on");
             assertThat(mounted).hasSameBinaryContentAs(newest);
+            assertThat(newest.resolveSibling("ca.pem"))
+                    .content()
+                    .contains("refuses join secrets from before "
+                            + JoinSecret.read(newest).authority().validFrom());
             start("stranger", old, port + 20).finish().failsWith("has retired this join secret");
             drill.playUntilSettled(4);
 

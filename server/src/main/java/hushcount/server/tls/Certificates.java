@@ -1,8 +1,10 @@
 package hushcount.server.tls;
 
+import hushcount.rpc.RetiredSecrets;
 import hushcount.rpc.TrustedCertificates;
 import java.io.IOException;
 import java.math.BigInteger;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
@@ -127,6 +129,12 @@ public final class Certificates {
                 .map(authority -> new Certificates(authority, key))
                 .orElseThrow(
                         () -> new IOException(file + " has no certificate for the " + AUTHORITY_KEY + " beside it"));
+    }
+
+    /** Adds a line to a ca.pem, by which its readers refuse the delegates that became valid before that time. */
+    public void retireDelegatesIn(Path file, Instant before) throws IOException {
+        var retired = new RetiredSecrets(authority.getSubjectX500Principal().getName(), before);
+        PemFiles.writeText(file, retired.line() + Files.readString(file));
     }
 
     /** Reads ca.key alone. */

@@ -2,12 +2,11 @@ package hushcount.server.peer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import hushcount.fixtures.Eventually;
-import hushcount.fixtures.KnownBug;
 import hushcount.fixtures.Loopback;
 import hushcount.rpc.RpcConnection;
+import hushcount.rpc.TrustedCertificates;
 import hushcount.rpc.WireProtocol;
 import hushcount.server.identity.NodeAddress;
 import hushcount.server.tls.Certificates;
@@ -25,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -118,22 +118,27 @@ class PeerNetworkTest {
     }
 
     @Test
-    @KnownBug(ids = "S226", shownBy = "a caller without the roster")
-    void norIsItByAClient() throws Exception {
+    void norIsItByAClientWhoseAuthoritySaysSo() throws Exception {
         Certificates authority = Certificates.create("test");
         DelegateAuthority secret = authority.delegate(Instant.now());
         secret.issue(Files.createDirectory(dir.resolve("n1")), "n1", List.of(HOST));
-        authority.issue(dir.resolve("client"), "client", List.of(HOST));
-        try (PeerNetwork n1 = listen();
-                RpcConnection client = new RpcConnection(address, TlsFiles.load(dir.resolve("client")))) {
-            n1.registerForAnyCertificate(OPEN, CompletableFuture::completedFuture);
-            n1.know(
-                    List.of(),
-                    List.of(),
-                    Map.of(AddressBook.JOIN_SECRETS, secret.validFrom().plusSeconds(1)));
-            assertThat(catchThrowable(() -> call(client, OPEN)))
-                    .as("a caller without the roster")
-                    .isNotNull();
+        authority.save(dir);
+        Path trusted = dir.resolve(TlsFiles.AUTHORITY);
+        try (PeerNetwork _ = listen()) {
+            authority.retireDelegatesIn(trusted, secret.validFrom());
+            Certificates.create("another")
+                    .retireDelegatesIn(trusted, secret.validFrom().plusSeconds(1));
+            shakeHands(trusted);
+
+            authority.retireDelegatesIn(trusted, secret.validFrom().plusSeconds(1));
+            assertThatThrownBy(() -> shakeHands(trusted)).hasMessageContaining("retired join secret");
+        }
+    }
+
+    private void shakeHands(Path trusted) throws IOException {
+        try (SSLSocket socket = (SSLSocket)
+                TrustedCertificates.context(trusted).getSocketFactory().createSocket(HOST, address.getPort())) {
+            socket.startHandshake();
         }
     }
 
