@@ -19,17 +19,30 @@ import java.util.stream.Stream;
 
 /** One node is wrong about something on which a day's erasure or its plan rests, and neither can be undone. */
 enum StaleNode {
-    /** Its wall and monotonic clocks jump together while it hears no other. It is restarted with a right clock later. */
+    /**
+     * Its wall and monotonic clocks jump together while it hears no other. It is restarted with a right clock later. The second
+     * time, no node hears another until it has taken the jump for a pause, so its log may still be the longest.
+     */
     CLOCK_JUMP(Duration.ofHours(12)) {
         @Override
         void mislead(Stage stage, List<SimulatedNode> nodes) throws InterruptedException {
+            jump(stage, nodes, 1, Duration.ofSeconds(2));
+            stage.cluster().settle();
+            stage.world().sleep(Duration.ofMinutes(1));
+            jump(stage, nodes, 2, Duration.ofSeconds(90));
+        }
+
+        private void jump(Stage stage, List<SimulatedNode> nodes, int cutOff, Duration apart)
+                throws InterruptedException {
             World world = stage.world();
             SimulatedNode victim = nodes.getFirst();
             Duration jump = Duration.ofHours(1L << world.random.nextInt(5, 13));
-            world.network.cut(List.of(victim.id()), Cluster.ids(nodes.subList(1, nodes.size())));
+            for (int node = 0; node < cutOff; node++) {
+                world.network.cut(List.of(nodes.get(node).id()), Cluster.ids(nodes.subList(node + 1, nodes.size())));
+            }
             victim.machine.clockErrorMillis = jump.toMillis();
             victim.machine.jumpedNanos += jump.toNanos();
-            world.sleep(Duration.ofSeconds(2));
+            world.sleep(apart);
             world.network.heal();
             stage.linger();
             victim.kill();

@@ -22,10 +22,10 @@ import java.util.stream.Stream;
  * clock. A guess binds only this node: see {@link EarlyErasures}. Ask every few seconds. Not thread-safe.
  */
 final class Horizon {
-    /** A machine's two clocks can jump together, so a longer gap between two questions counts only as this much. */
+    /** A machine's two clocks can jump together, so the rest of a longer gap between two questions is in doubt. */
     static final Duration LONGEST_STEP = Duration.ofSeconds(10);
 
-    /** A node that has just started or woken up may have missed a change of the lateness, and is about to hear of it. */
+    /** A node whose time has leapt may have missed a change of the lateness, or have a wrong clock, and is about to hear of it. */
     static final Duration WAIT_FOR_PLAN = Duration.ofMinutes(1);
 
     private final Clock own;
@@ -33,6 +33,9 @@ final class Horizon {
 
     /** The last agreed time, carried on to the last question. */
     private OptionalLong carriedMillis = OptionalLong.empty();
+
+    /** What {@link #LONGEST_STEP} has left out of that. */
+    private long doubtedMillis;
 
     private long askedAtMillis;
     private long awakeSinceMillis;
@@ -76,13 +79,17 @@ final class Horizon {
         this.own = own;
         this.cluster = cluster;
         askedAtMillis = steadyMillis();
-        awakeSinceMillis = askedAtMillis;
+        awakeSinceMillis = askedAtMillis - WAIT_FOR_PLAN.toMillis();
     }
 
-    /** The first day whose listeners may be kept, be that agreed or a guess; 0 while there is neither. */
+    /**
+     * The first day whose listeners may be kept, be that agreed or a guess; 0 while there is neither. A gap that no other clock
+     * has contradicted within the wait is taken for a pause.
+     */
     int firstKeptDay(View view, List<String> members) {
         Outlook outlook = Outlook.of(view, List.of(members));
-        return outlook.firstKeptDay(trustedMillis(outlook));
+        OptionalLong trusted = trustedMillis(outlook);
+        return outlook.firstKeptDay(doubtedMillis > 0 && hasWaited() ? carriedPlus(doubtedMillis) : trusted);
     }
 
     /** The same, if it is agreed. */
@@ -97,17 +104,22 @@ final class Horizon {
         carriedMillis = OptionalLong.of(trustedMillis);
     }
 
-    /** The time to erase by. Empty if there is none, or while the node waits for the plan of that time's day. */
+    /** A time that is reached even if this machine's clocks have jumped. Empty if there is none, or while the node waits for the plan of that time's day. */
     OptionalLong trustedMillis(Outlook outlook) {
         OptionalLong agreed = agreedMillis(outlook);
         carryOn(agreed);
-        OptionalLong now = agreed.isPresent()
-                ? agreed
-                : carriedMillis.stream()
-                        .map(carried -> Math.min(carried, own.currentTimeMillis()))
-                        .findFirst();
-        boolean hasWaited = askedAtMillis - awakeSinceMillis >= WAIT_FOR_PLAN.toMillis();
-        return hasWaited || outlook.hasPlanAt(now) ? now : OptionalLong.empty();
+        OptionalLong now = agreed.isPresent() ? agreed : carriedPlus(0);
+        return hasWaited() || outlook.hasPlanAt(now) ? now : OptionalLong.empty();
+    }
+
+    private OptionalLong carriedPlus(long millis) {
+        return carriedMillis.stream()
+                .map(carried -> Math.min(carried + millis, own.currentTimeMillis()))
+                .findFirst();
+    }
+
+    private boolean hasWaited() {
+        return askedAtMillis - awakeSinceMillis >= WAIT_FOR_PLAN.toMillis();
     }
 
     private void carryOn(OptionalLong agreed) {
@@ -122,6 +134,7 @@ final class Horizon {
             awakeSinceMillis = askedAtMillis;
         }
         carriedMillis = agreed.isPresent() ? agreed : carried;
+        doubtedMillis = agreed.isPresent() ? 0 : doubtedMillis + Math.max(0, gapMillis - LONGEST_STEP.toMillis());
     }
 
     private OptionalLong agreedMillis(Outlook outlook) {

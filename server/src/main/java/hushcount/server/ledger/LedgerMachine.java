@@ -284,6 +284,10 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
         return firstKeptDay.get();
     }
 
+    int agreedFirstDay() {
+        return agreedFirstDay.get();
+    }
+
     /** Whether it has given up a day that is not known to be over. See {@link EarlyErasures}. */
     boolean hasErasedEarly() {
         return isLoaded() && firstKeptDay.get() > agreedFirstDay.get();

@@ -5,6 +5,7 @@ import hushcount.env.Urgency;
 import hushcount.server.identity.Genesis;
 import hushcount.server.ledger.leader.Heirs.Warmth;
 import hushcount.server.raft.RaftHost;
+import hushcount.server.raft.ReplicaStatus;
 import hushcount.server.store.DayKeys;
 import hushcount.server.store.HeapShares;
 import hushcount.server.store.MemoryShares;
@@ -181,7 +182,7 @@ final class MachineUpkeep implements AutoCloseable {
             }
         }
         int day = open.stream()
-                .mapToInt(copy -> copy.machine.firstDayToSpare())
+                .mapToInt(copy -> firstDayInLogOf(copy, remembered))
                 .min()
                 .orElse(remembered);
         sweptDay = Math.min(sweptDay, day);
@@ -191,6 +192,18 @@ final class MachineUpkeep implements AutoCloseable {
             sweptDay = day;
             sweptNanos = env.nanoTime();
         }
+    }
+
+    /**
+     * An entry that is not known to be committed may be on no other copy. Blanked, it would end its day on all of them if this copy
+     * won an election. So its key waits for a time that no jump of this machine's clocks has moved.
+     */
+    private static int firstDayInLogOf(Copy copy, int trustedDay) {
+        ReplicaStatus status = copy.replica.status();
+        boolean isCommitted =
+                status.role() != ReplicaStatus.Role.STOPPED && status.lastIndex() <= status.appliedIndex();
+        int day = copy.machine.firstDayToSpare();
+        return isCommitted ? day : Math.min(day, Math.max(trustedDay, copy.machine.agreedFirstDay()));
     }
 
     /** Each shard gets one step in turn, and one that fails, as on a full disk, holds up no other. */

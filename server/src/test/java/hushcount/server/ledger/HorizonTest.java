@@ -76,6 +76,48 @@ class HorizonTest implements Clock {
     }
 
     @Test
+    void aPausedNodeThatStaysCutOffEndsTheDayOnTime() {
+        loseTouchAt(DUE - Duration.ofHours(3).toMillis());
+        pass(Duration.ofHours(2));
+
+        assertThat(firstKeptDayAloneAfter(Duration.ofHours(1).minusSeconds(1))).isEqualTo(DAY);
+        assertThat(firstKeptDayAloneAfter(Duration.ofSeconds(1))).isEqualTo(DAY + 1);
+        assertThat(horizon.agreedFirstDay(view, MEMBERS)).isEmpty();
+    }
+
+    @Test
+    void oneThatWakesAfterTheDeadlineFirstWaitsForAnotherClock() {
+        loseTouchAt(DUE - Duration.ofHours(3).toMillis());
+        pass(Duration.ofHours(4));
+
+        assertThat(firstKeptDayAloneAfter(Horizon.WAIT_FOR_PLAN.minusSeconds(1)))
+                .isEqualTo(DAY);
+        assertThat(firstKeptDayAloneAfter(Duration.ofSeconds(1))).isEqualTo(DAY + 1);
+    }
+
+    @Test
+    void aJumpThatTheOthersHaveContradictedNeverCounts() {
+        long start = DUE - Duration.ofHours(3).toMillis();
+        loseTouchAt(start);
+        pass(Duration.ofHours(4));
+        assertThat(firstKeptDay()).isEqualTo(DAY);
+        agreed = OptionalLong.of(start);
+        assertThat(firstKeptDay()).isEqualTo(DAY);
+
+        agreed = OptionalLong.empty();
+        assertThat(firstKeptDayAloneAfter(Duration.ofHours(1))).isEqualTo(DAY);
+    }
+
+    @Test
+    void aNodeThatStartsAloneDoesNotWaitForTodaysPlan() {
+        show(withoutTodaysPlan());
+        agreed = OptionalLong.empty();
+        horizon.resumeFrom(wallMillis);
+
+        assertThat(firstKeptDayAloneAfter(Duration.ofSeconds(1))).isEqualTo(DAY + 1);
+    }
+
+    @Test
     void withoutTodaysPlanANodeThatHasJustWokenWaitsForItAndThenGuesses() {
         show(withoutTodaysPlan());
         agreed = OptionalLong.of(DUE - Duration.ofHours(3).toMillis());
@@ -111,6 +153,26 @@ class HorizonTest implements Clock {
             agreed = OptionalLong.of(agreed.orElseThrow() + 1000);
         }
         return firstKeptDay();
+    }
+
+    private void loseTouchAt(long millis) {
+        wallMillis = millis;
+        agreed = OptionalLong.of(millis);
+        assertThat(firstKeptDay()).isEqualTo(DAY);
+        agreed = OptionalLong.empty();
+    }
+
+    private int firstKeptDayAloneAfter(Duration time) {
+        for (long second = 0; second < time.toSeconds(); second++) {
+            var _ = firstKeptDay();
+            pass(Duration.ofSeconds(1));
+        }
+        return firstKeptDay();
+    }
+
+    private void pass(Duration time) {
+        steadyMillis += time.toMillis();
+        wallMillis += time.toMillis();
     }
 
     private int firstKeptDay() {
