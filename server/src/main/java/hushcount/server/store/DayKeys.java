@@ -45,6 +45,16 @@ public final class DayKeys {
         }
     }
 
+    /** The keys that are not destroyed, in a day's folder or at any depth under another directory. */
+    public static List<Path> liveKeysIn(Path directory) throws IOException {
+        List<Path> folders =
+                dayOf(directory).isPresent() ? List.of(directory) : foldersBefore(directory, Integer.MAX_VALUE);
+        return folders.stream()
+                .map(DayKeys::keyIn)
+                .filter(key -> Files.exists(key) && !DayKey.isDestroyed(key))
+                .toList();
+    }
+
     public static void deleteFoldersBefore(Path directory, int day) throws IOException {
         for (Path folder : foldersBefore(directory, day)) {
             Directories.deleteTree(folder);

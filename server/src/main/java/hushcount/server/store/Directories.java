@@ -89,7 +89,7 @@ public final class Directories {
         return walk(directory).stream().filter(Files::isRegularFile).toList();
     }
 
-    static Path parentOf(Path path) {
+    public static Path parentOf(Path path) {
         return Objects.requireNonNull(path.toAbsolutePath().getParent());
     }
 

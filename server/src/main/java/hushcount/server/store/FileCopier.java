@@ -169,6 +169,11 @@ public final class FileCopier implements AutoCloseable {
                 && !String.valueOf(failure.getMessage()).contains(FileLender.TOO_MANY_BORROWERS);
     }
 
+    /** Whether another node may still read a file that was deleted here. */
+    public boolean isLending() {
+        return lender.isLending();
+    }
+
     /** Since the node started. */
     public long fetchedBytes() {
         return fetchedBytes.sum();

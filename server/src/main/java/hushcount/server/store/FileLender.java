@@ -66,6 +66,10 @@ final class FileLender implements AutoCloseable {
         env.after(IDLE).execute(this::releaseIdle);
     }
 
+    boolean isLending() {
+        return !loans.isEmpty();
+    }
+
     void serve(String kind, FileCopier.Source source) {
         sources.put(kind, source);
     }

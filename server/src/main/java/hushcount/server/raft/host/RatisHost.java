@@ -15,6 +15,7 @@ import hushcount.server.raft.gate.Gate;
 import hushcount.server.raft.gate.Testimonies;
 import hushcount.server.raft.link.Detour;
 import hushcount.server.raft.link.GroupLink;
+import hushcount.server.raft.log.LeftKeys;
 import hushcount.server.raft.log.ReplicaFiles;
 import hushcount.server.raft.log.ReplicaRewrite;
 import hushcount.server.raft.log.SnapshotFetcher;
@@ -42,6 +43,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 
 /** The Raft replicas of one node, each in a subdirectory named for its group. */
@@ -51,6 +53,8 @@ public final class RatisHost implements RaftHost {
     private final FileCopier copier;
     private final Tuning tuning;
     private final RaftMetrics metrics;
+    private final LeftKeys leftKeys;
+    private final AtomicInteger firstKeptDay = new AtomicInteger();
     private final Map<Long, RatisReplica> replicas = new ConcurrentHashMap<>();
     private final Set<Long> unborn = ConcurrentHashMap.newKeySet();
     private final AppenderThread appenders = new AppenderThread();
@@ -77,6 +81,7 @@ public final class RatisHost implements RaftHost {
         this.peers = peers;
         this.copier = copier;
         this.tuning = tuning;
+        this.leftKeys = new LeftKeys(directory);
         this.metrics = RaftMetrics.register(registry, replicas);
         for (var method : GroupLink.Method.values()) {
             peers.register(
@@ -167,11 +172,18 @@ public final class RatisHost implements RaftHost {
     public void remove(long groupId) throws IOException {
         stop(groupId);
         files(new GroupLink(peers, groupId, tuning)).delete();
+        leftKeys.sweep(copier::isLending);
     }
 
     @Override
     public void destroyKeysBefore(int day) throws IOException {
         DayKeys.destroyBefore(directory, day);
+        leftKeys.sweep(copier::isLending);
+        if (firstKeptDay.getAndSet(day) < day) {
+            replicas.values().stream()
+                    .flatMap(replica -> replica.supervisor().run().stream())
+                    .forEach(run -> run.log().emptyCache());
+        }
     }
 
     @Override
@@ -232,6 +244,7 @@ public final class RatisHost implements RaftHost {
         }
         replicas.values().forEach(replica -> replica.supervisor().beginClosing());
         replicas.values().forEach(replica -> replica.supervisor().awaitClosed());
+        leftKeys.sweep(copier::isLending);
     }
 
     private static void awaitAll(Stream<CompletableFuture<Void>> work, Duration longest) {

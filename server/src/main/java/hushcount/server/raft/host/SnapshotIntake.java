@@ -7,7 +7,6 @@ import hushcount.server.raft.log.SnapshotFetcher;
 import hushcount.server.raft.log.SnapshotLabel;
 import hushcount.server.raft.run.RatisRun;
 import hushcount.server.raft.run.ReplicaParts;
-import hushcount.server.store.Directories;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -60,13 +59,13 @@ final class SnapshotIntake {
                 : Math.max(files.snapshotLabel().index(), run.driver().loadedIndex());
     }
 
-    private static Optional<Path> ifAhead(Path snapshot, long index) throws IOException {
+    private Optional<Path> ifAhead(Path snapshot, long index) throws IOException {
         // The lender may have folded since its offer.
         if (SnapshotLabel.checkedIndex(snapshot) > index
                 && !SnapshotLabel.readFrom(snapshot).isFold()) {
             return Optional.of(snapshot);
         }
-        Directories.deleteTree(snapshot);
+        files.discard(snapshot);
         return Optional.empty();
     }
 
@@ -79,7 +78,7 @@ final class SnapshotIntake {
         }
         run.loader().pause();
         if (run.driver().decides()) {
-            Directories.deleteTree(copied);
+            files.discard(copied);
         } else {
             parts.snapshotter().adopt(copied, run);
         }

@@ -77,7 +77,7 @@ public final class EntryLog extends RaftLogBase {
                     Slot slot = index.add(entry, place.length());
                     slot.place = place;
                     synced(slot);
-                    index.evictBefore(Long.MAX_VALUE, 0);
+                    emptyCache();
                     reader.accept(entry);
                 });
             }
@@ -150,6 +150,11 @@ public final class EntryLog extends RaftLogBase {
     public @Nullable LogEntryProto cached(long at) {
         Slot slot = index.get(at);
         return slot == null ? null : slot.cached;
+    }
+
+    /** Without a leader, entries that await their commit would stay in memory after their keys are destroyed. */
+    public void emptyCache() {
+        index.evictBefore(Long.MAX_VALUE, 0);
     }
 
     /** Runs an action that appends entries, and then writes them on the same thread, unless another is writing already. */

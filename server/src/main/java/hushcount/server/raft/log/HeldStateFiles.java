@@ -1,6 +1,7 @@
 package hushcount.server.raft.log;
 
 import hushcount.server.raft.ReplicatedMachine;
+import hushcount.server.store.DayKeys;
 import hushcount.server.store.Directories;
 import hushcount.server.store.FileCopier;
 import java.io.IOException;
@@ -50,6 +51,8 @@ final class HeldStateFiles implements FileCopier.Stock {
             Path link = Files.createDirectories(files.fetched()).resolve(file.getFileName());
             Files.deleteIfExists(link);
             Files.createLink(link, file);
+        } else if (file.equals(DayKeys.keyIn(Directories.parentOf(file)))) {
+            files.leftKeys().keepFrom(Directories.parentOf(file));
         }
     }
 }

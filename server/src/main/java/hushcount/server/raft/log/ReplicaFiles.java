@@ -51,6 +51,7 @@ public final class ReplicaFiles {
     private final Path directory;
     private final IntactMark mark;
     private final LogFiles log;
+    private final LeftKeys leftKeys;
     private final StateFileCheck stateFileCheck;
     private volatile SnapshotLabel label = SnapshotLabel.NONE;
     private volatile boolean snapshotChecked;
@@ -61,6 +62,7 @@ public final class ReplicaFiles {
     public ReplicaFiles(Path directory, RaftGroupId id) {
         this.directory = directory;
         this.mark = new IntactMark(directory);
+        this.leftKeys = new LeftKeys(Directories.parentOf(directory));
         this.stateFileCheck = new StateFileCheck(directory.resolve("stopped"), this::snapshot);
         this.log = new LogFiles(directory.resolve(id.getUuid().toString()).resolve("current"), mark);
     }
@@ -141,7 +143,7 @@ public final class ReplicaFiles {
     /** See {@code RaftHost.seed}. */
     public void takeSeed(Path prepared) throws IOException {
         if (Files.exists(seed())) {
-            Directories.deleteTree(prepared);
+            discard(prepared);
             return;
         }
         SnapshotLabel.SEED.seal(prepared);
@@ -205,7 +207,7 @@ public final class ReplicaFiles {
     }
 
     public void deleteDamaged() throws IOException {
-        Directories.deleteTree(damaged());
+        discard(damaged());
     }
 
     /** See {@code RaftHost.expectNew}. */
@@ -225,10 +227,20 @@ public final class ReplicaFiles {
         Files.deleteIfExists(erasingMark());
     }
 
+    /** Deletes one of the replica's folders, which may hold the last link to a day's key. */
+    public void discard(Path folder) throws IOException {
+        leftKeys.keepFrom(folder);
+        Directories.deleteTree(folder);
+    }
+
+    LeftKeys leftKeys() {
+        return leftKeys;
+    }
+
     /** The mark goes first, so that what a power cut leaves does not vouch for anything. */
     public void delete() throws IOException {
         mark.clear();
-        Directories.deleteTree(directory);
+        discard(directory);
     }
 
     /**
@@ -253,8 +265,8 @@ public final class ReplicaFiles {
         if (mark.failedRead().isPresent()) {
             requireSpare(mark.failedRead().get(), isSpare);
         }
-        Directories.deleteTree(draft());
-        Directories.deleteTree(incoming());
+        discard(draft());
+        discard(incoming());
         if (Files.exists(replacement())) {
             adopt(replacement());
         }
@@ -285,7 +297,7 @@ public final class ReplicaFiles {
     /** Puts a sealed directory in the place of the present snapshot, which must not be newer. */
     public void adopt(Path sealed) throws IOException {
         SnapshotLabel adopted = SnapshotLabel.readFrom(sealed);
-        Directories.deleteTree(snapshotAt(adopted));
+        discard(snapshotAt(adopted));
         Directories.move(sealed, snapshotAt(adopted));
         label = adopted;
         snapshotChecked = true;
@@ -295,7 +307,7 @@ public final class ReplicaFiles {
         }
         deleteOtherSnapshots();
         if (!isFetching) {
-            Directories.deleteTree(fetched());
+            discard(fetched());
         }
     }
 
@@ -348,7 +360,7 @@ public final class ReplicaFiles {
         LOGGER.error("Setting {} aside, to be replaced from the other copies: {}", path, RpcException.describe(why));
         mark.clear();
         Path aside = Directories.create(damaged()).resolve(path.getFileName());
-        Directories.deleteTree(aside);
+        discard(aside);
         Directories.move(path, aside);
         return aside;
     }
@@ -370,7 +382,7 @@ public final class ReplicaFiles {
     private void deleteOtherSnapshots() throws IOException {
         for (Path snapshot : snapshots()) {
             if (!snapshot.equals(snapshotAt(label))) {
-                Directories.deleteTree(snapshot);
+                discard(snapshot);
             }
         }
     }

@@ -3,6 +3,7 @@ package hushcount.server.raft.log;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.fixtures.Eventually;
 import hushcount.server.raft.ErasableEntries.Part;
 import hushcount.server.raft.host.DamageTest;
 import hushcount.server.raft.host.NumberList;
@@ -14,6 +15,8 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -83,6 +86,29 @@ class EncryptedLogTest {
         DayKeys.destroyBefore(root, 2);
         group.startAll().assertNothingLost();
         assertThat(numbersOf("c")).containsOnly(blanked(1), whole(2), whole(3));
+    }
+
+    @Test
+    void anUncommittedEntryOfAnErasedDayLeavesTheMemoryToo() throws IOException {
+        Map<String, Path> keys = Map.of("a", keyOf("a", 3), "b", keyOf("b", 3), "c", keyOf("c", 3));
+        String leader = Eventually.obtain("an entry that only a former leader has", () -> {
+            group.network.heal();
+            String node = group.leader();
+            group.network.cut((_, _) -> true);
+            var answer = group.node(node).replica().propose(NumberList.entry(whole(3), 100));
+            group.await(
+                    "the end of the lead",
+                    () -> answer.isDone() && group.currentLeader().isEmpty());
+            return Optional.of(node).filter(_ -> Files.exists(keys.get(node)));
+        });
+
+        group.node(leader).host().destroyKeysBefore(4);
+        // With one other copy, only the longer log can win.
+        group.stop(group.others(leader).getFirst());
+        group.network.heal();
+        log(4);
+
+        assertThat(numbersOf(leader)).contains(blanked(3)).doesNotContain(whole(3));
     }
 
     @Test
