@@ -24,8 +24,10 @@ record Cost(long memoryBytes, long diskBytes, int cores, int nodes) {
 
     private static final long DISK_PER_NODE = 4L << 30;
     private static final int DAYS_IF_ALL_ARE_KEPT = 30;
-    /** On small virtual cores, of which the median then has a quarter free. */
-    private static final int EVENTS_A_SECOND_PER_CORE = 100_000;
+
+    // Of one core, in the slowest hours of the runs in docs/results.md: one at the defaults, and one with four rollups.
+    private static final double SECONDS_PER_EVENT = 1.0 / 40_000;
+    private static final double SECONDS_PER_EVENT_AND_ROLLUP = (1.0 / 19_000 - SECONDS_PER_EVENT) / 4;
 
     /** One copy of the listeners. */
     private record State(double memoryBytes, double diskBytes) {}
@@ -39,7 +41,8 @@ record Cost(long memoryBytes, long diskBytes, int cores, int nodes) {
         double peak = options.peak != null ? options.peak : Collections.max(outlook.eventsByHour()) / 3600.0;
         double ledgers = state.memoryBytes();
         double counters = COPIES * keys * MEMORY_PER_KEY;
-        int cores = (int) Math.ceil(peak / EVENTS_A_SECOND_PER_CORE);
+        int rollups = outlook.parameters().rollups().size();
+        int cores = (int) Math.ceil(peak * (SECONDS_PER_EVENT + rollups * SECONDS_PER_EVENT_AND_ROLLUP));
 
         long days = settings.retentionDays() == 0 ? DAYS_IF_ALL_ARE_KEPT : settings.retentionDays();
         double files = COPIES

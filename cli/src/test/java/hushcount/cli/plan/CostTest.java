@@ -2,12 +2,12 @@ package hushcount.cli.plan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import hushcount.fixtures.KnownBug;
 import hushcount.generator.Shape;
 import hushcount.privacy.Caps;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.Repeats;
 import hushcount.server.settings.Settings;
+import hushcount.server.settings.SettingsToml;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -15,9 +15,12 @@ class CostTest {
     private final CostOptions machines = new CostOptions();
 
     private Cost cost(int listeners, int eventsEach, int points) {
+        return cost(listeners, eventsEach, Parameters.DEFAULT.withCaps(new Caps(points, 8, 0, Repeats.SPACED)));
+    }
+
+    private Cost cost(int listeners, int eventsEach, Parameters day) {
         Shape shape = new Shape(listeners, eventsEach, 0.5, 2, 200_000, 2000, 2.5, 0, 0, Shape.Turns.NATURAL);
         Audience audience = Audience.generated(shape, 60_000);
-        Parameters day = Parameters.DEFAULT.withCaps(new Caps(points, 8, 0, Repeats.SPACED));
         return Cost.of(audience, Projection.of(audience, List.of(day)).getFirst(), Settings.DEFAULT, machines);
     }
 
@@ -42,12 +45,25 @@ class CostTest {
     }
 
     @Test
-    @KnownBug(ids = "O263", shownBy = "at the best measured rate")
     void coresFollowTheRateThatRealRunsReached() {
         machines.peak = 10 * 45_000.0;
         assertThat(cost(100_000, 30, 120).cores())
                 .as("the cores at the best measured rate")
                 .isGreaterThanOrEqualTo(10);
+    }
+
+    @Test
+    void fourRollupsLeaveACoreTheRateOfTheRunThatHadThem() {
+        machines.peak = 99.5 * 19_000;
+        Parameters day = SettingsToml.parse("""
+                caps.points = 120
+                rollups = [
+                  { key = ["track"], share = 0.1 }, { key = ["region"], share = 0.1 },
+                  { key = ["type"], share = 0.1 }, { key = ["track", "type"], share = 0.1 },
+                ]
+                """).privacy();
+
+        assertThat(cost(100_000, 30, day).cores()).isEqualTo(100);
     }
 
     @Test
