@@ -51,6 +51,7 @@ final class EventSample implements Destination {
     private static final class Events {
         long[] events = {};
         int size;
+        long rows;
     }
 
     /** The rows hold {@link Parameters#fields}. */
@@ -102,6 +103,7 @@ final class EventSample implements Destination {
             return;
         }
         Events day = kept.computeIfAbsent(new ListenerDay(listener, Minutes.day(minute)), _ -> new Events());
+        day.rows++;
         long[] ofRow = keys.of(row);
         int at = day.size * width;
         if (at + ofRow.length > day.events.length) {
@@ -135,9 +137,7 @@ final class EventSample implements Destination {
 
     /** The day with the most events, as a sample of so many listeners; if null, of just those in the input. */
     Audience busiestDay(@Nullable Long listeners) {
-        Map.Entry<Integer, Long> busiest = eventsByDay.entrySet().stream()
-                .max(Map.Entry.<Integer, Long>comparingByValue().thenComparing(Map.Entry::getKey))
-                .orElseThrow(() -> new Failure("there is no valid event"));
+        Map.Entry<Integer, Long> busiest = busiest();
         List<long[]> days = kept.entrySet().stream()
                 .filter(entry -> entry.getKey().day == busiest.getKey())
                 .sorted(Comparator.comparingLong(entry -> entry.getKey().listener))
@@ -161,6 +161,26 @@ final class EventSample implements Destination {
                 all,
                 busiest.getValue().doubleValue() * (double) all / (double) inInput,
                 origin);
+    }
+
+    /** Of the sampled listeners on the busiest day, whether the events have keys or not. */
+    List<Long> eventsOfEachListener() {
+        int day = busiest().getKey();
+        return kept.entrySet().stream()
+                .filter(entry -> entry.getKey().day == day)
+                .map(entry -> entry.getValue().rows)
+                .toList();
+    }
+
+    /** The sample has one in so many of the input's listeners. */
+    double oneListenerIn() {
+        return Math.pow(2, halvings);
+    }
+
+    private Map.Entry<Integer, Long> busiest() {
+        return eventsByDay.entrySet().stream()
+                .max(Map.Entry.<Integer, Long>comparingByValue().thenComparing(Map.Entry::getKey))
+                .orElseThrow(() -> new Failure("there is no valid event"));
     }
 
     private boolean isKept(long listener) {

@@ -23,9 +23,6 @@ final class KeptShares {
     /** A bot has over so many times as many events on each of its keys as the median listener. */
     private static final double BOT_TIMES_MEDIAN = 30;
 
-    /** Each size in a table is so many times the one before. */
-    private static final double SIZE_STEP = 4;
-
     private static final int LEAST_LISTENERS = 100;
     private static final int MINUTE_BITS = 11;
 
@@ -50,6 +47,7 @@ final class KeptShares {
     private final double unsampled;
 
     private final Map<Long, Integer> numbers = new HashMap<>();
+    private final long[] keysByNumber;
     private final List<Day> days = new ArrayList<>();
     private final double botEventsPerKey;
     /** Each key's events in the sample, bots aside, by its number. */
@@ -74,6 +72,8 @@ final class KeptShares {
         }
         double median = days.stream().mapToDouble(Day::eventsPerKey).sorted().toArray()[days.size() / 2];
         botEventsPerKey = BOT_TIMES_MEDIAN * median;
+        keysByNumber = new long[numbers.size()];
+        numbers.forEach((key, number) -> keysByNumber[number] = key);
         sizes = new int[numbers.size()];
         days.stream()
                 .filter(day -> !isBot(day))
@@ -111,31 +111,16 @@ final class KeptShares {
         return under(setting, List.of(question.events())).getFirst();
     }
 
-    /** For the sizes from the largest key's down to that of the noise, as the setting {@code kept} takes them. */
+    /** See {@link KeptTables#EXACT}. */
     KeptShare.Table tableUnder(Calibration setting, double noise) {
-        double smallest = Math.clamp(noise / 2, 1, Math.max(1, largestKey()));
-        List<Double> events = Stream.iterate(
-                        Math.max(1, largestKey()), size -> size >= smallest, size -> size / SIZE_STEP)
-                .toList();
-        List<Kept> measured = under(setting, events);
-        List<KeptShare> table = new ArrayList<>();
-        for (int row = 0; row < events.size(); row++) {
-            Kept kept = measured.get(row);
-            // Where the share falls steeply with the size, a key between two rows may lie well off the line between
-            // them.
-            double step = Math.max(
-                    Math.abs(kept.share() - measured.get(Math.max(0, row - 1)).share()),
-                    Math.abs(kept.share()
-                            - measured.get(Math.min(events.size() - 1, row + 1)).share()));
-            long count = Math.max(1, Advice.rounded(kept.share() * events.get(row)));
-            if (table.isEmpty() || count < table.getFirst().count()) {
-                table.addFirst(new KeptShare(
-                        count,
-                        Math.max(KeptShare.LEAST_SHARE, Math.rint(100 * kept.share()) / 100),
-                        Math.min(1, Math.ceil(100 * Math.hypot(kept.stddev(), step / 4)) / 100)));
-            }
-        }
-        return new KeptShare.Table(Advice.rounded(audience.events()), table);
+        List<Double> events = KeptTables.sizes(largestKey(), noise);
+        return KeptTables.rounded(audience.events(), events, under(setting, events));
+    }
+
+    /** Each follows from its own listener's events alone. */
+    List<JudgedDay> judgedUnder(Calibration setting) {
+        Admission admission = new Admission(setting);
+        return days.stream().map(day -> judge(day, admission)).toList();
     }
 
     /** Through the product's own caps, for keys with so many raw events in a day. */
@@ -145,14 +130,14 @@ final class KeptShares {
                         new KeyPool(KeyPool.Sizes.around(size / audience.scale(), sizes), days.size(), sizes.length))
                 .toList();
         Admission admission = new Admission(setting);
-        IntStream.range(0, days.size()).forEach(listener -> judge(listener, admission, pools));
+        IntStream.range(0, days.size())
+                .forEach(listener -> addTo(pools, listener, judge(days.get(listener), admission)));
         return IntStream.range(0, pools.size())
                 .mapToObj(pool -> pools.get(pool).keptOf(events.get(pool), unsampled))
                 .toList();
     }
 
-    private void judge(int listener, Admission admission, List<KeyPool> pools) {
-        Day day = days.get(listener);
+    private JudgedDay judge(Day day, Admission admission) {
         Arrays.fill(admission.capStates, 0);
         PlayHistory[] histories =
                 Stream.generate(PlayHistory::new).limit(day.keys.length).toArray(PlayHistory[]::new);
@@ -168,6 +153,14 @@ final class KeptShares {
             }
             raw[position]++;
         }
+        return new JudgedDay(
+                Arrays.stream(day.keys).mapToLong(key -> keysByNumber[key]).toArray(), raw, counted);
+    }
+
+    private void addTo(List<KeyPool> pools, int listener, JudgedDay judged) {
+        Day day = days.get(listener);
+        int[] raw = judged.raw();
+        int[] counted = judged.counted();
         for (KeyPool pool : pools) {
             for (int position = 0; position < raw.length; position++) {
                 int size = sizes[day.keys[position]];

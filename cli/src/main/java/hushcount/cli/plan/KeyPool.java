@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
  */
 final class KeyPool {
     /** The standard deviation of the lost share from one day to another, as a part of itself. One day's sample cannot show it. */
-    private static final double DRIFT = 0.07;
+    static final double DRIFT = 0.07;
 
     /** The share of a key's raw events that the caps keep, with its standard deviation. */
     record Kept(double share, double stddev) {}

@@ -21,6 +21,7 @@ import hushcount.server.settings.SettingsToml;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicReference;
@@ -169,6 +170,7 @@ public final class PlanCommand implements Callable<Integer> {
             throw Failure.misuse("--ask draws no plots, and takes no --out");
         }
         Audience audience;
+        KeptTables tables = KeptTables.EXACT;
         if (files.isEmpty()) {
             if (options.catalogue != null) {
                 throw Failure.misuse("--catalogue needs a FILE of events: simulated listeners have their own tracks");
@@ -177,17 +179,24 @@ public final class PlanCommand implements Callable<Integer> {
             audience = Audience.generated(
                     new GeneratedRollups(new Model(habits, 1), options.keysIn(given)), habits, (int) sampleEvents);
         } else {
-            audience = read(given, new EventSample(options.ofRows(given), (int) sampleEvents, new RefusalSamples("")));
+            EventSample sample = new EventSample(options.ofRows(given), (int) sampleEvents, new RefusalSamples(""));
+            audience = read(given, sample);
             options.catalogueWarning().ifPresent(Progress::note);
+            tables = new PrivateTables(sample, allListeners(), given, options.tablesIn(given), new SecureRandom());
         }
         Proposal proposal = options.measureOnly
-                ? Proposal.measure(audience, given, options.questions)
+                ? Proposal.measure(audience, given, options.questions, tables)
                 : Proposal.search(
-                        audience, given, options.questions, settings.watch().share());
+                        audience, given, options.questions, settings.watch().share(), tables);
         ProposalReport report = new ProposalReport(proposal, audience, options.measureOnly);
         System.out.println(json ? Json.MAPPER.writeValueAsString(report.json()) : report.text());
         if (!files.isEmpty()) {
             (json ? System.err : System.out).println(Report.NOT_PRIVATE);
+        }
+        if (!files.isEmpty() && writeConfig != null && options.tablesIn(given) > 0) {
+            Progress.note(
+                    "The kept shares in %s have noise. Using them costs the sampled listeners epsilon %s and delta %s, once."
+                            .formatted(writeConfig, given.epsilon(), given.delta()));
         }
         save(report.proposal().parameters(), settings);
     }
@@ -270,6 +279,10 @@ public final class PlanCommand implements Callable<Integer> {
             Progress.note("%s of %s records are invalid, and were left out."
                     .formatted(Totals.grouped(invalid), Totals.grouped(sample.read())));
         }
-        return sample.busiestDay(listeners == null ? null : Math.round(listeners));
+        return sample.busiestDay(allListeners());
+    }
+
+    private @Nullable Long allListeners() {
+        return listeners == null ? null : Math.round(listeners);
     }
 }

@@ -7,7 +7,6 @@ import hushcount.privacy.Caps;
 import hushcount.privacy.KeptShare;
 import hushcount.privacy.KeySpec;
 import hushcount.privacy.Parameters;
-import hushcount.privacy.Publishing;
 import hushcount.privacy.RollupCaps;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -39,7 +38,8 @@ record Proposal(Parameters given, Parameters parameters, List<RollupForecast> cu
      * @param audience whose groups are the questions' rollups
      * @param watchShare what the watch list takes from the main key on a day with new releases
      */
-    static Proposal search(Audience audience, Parameters given, List<Question> questions, double watchShare) {
+    static Proposal search(
+            Audience audience, Parameters given, List<Question> questions, double watchShare, KeptTables tables) {
         List<Search> searches = start(audience, given, questions);
         double budget = MOST_FOR_QUESTIONS
                 * (given.keys().getFirst().share()
@@ -62,14 +62,14 @@ record Proposal(Parameters given, Parameters parameters, List<RollupForecast> cu
             left -= best.rollup().share();
             chosen.put(search, best);
         }
-        return of(given, searches, searches.stream().map(chosen::get).toList());
+        return of(given, searches, searches.stream().map(chosen::get).toList(), tables);
     }
 
     /** The given shares and caps, with new tables of what they keep. */
-    static Proposal measure(Audience audience, Parameters given, List<Question> questions) {
+    static Proposal measure(Audience audience, Parameters given, List<Question> questions, KeptTables tables) {
         List<Search> searches = start(audience, given, questions);
         return of(
-                given, searches, searches.stream().map(search -> search.current).toList());
+                given, searches, searches.stream().map(search -> search.current).toList(), tables);
     }
 
     private static List<Search> start(Audience audience, Parameters given, List<Question> questions) {
@@ -78,11 +78,12 @@ record Proposal(Parameters given, Parameters parameters, List<RollupForecast> cu
                 .toList();
     }
 
-    private static Proposal of(Parameters given, List<Search> searches, List<RollupForecast> chosen) {
+    private static Proposal of(
+            Parameters given, List<Search> searches, List<RollupForecast> chosen, KeptTables tables) {
         List<KeySpec> rollups = new ArrayList<>(given.rollups());
         for (int question = 0; question < searches.size(); question++) {
             Search search = searches.get(question);
-            rollups.set(search.keyIndex - 1, search.withKeptShares(chosen.get(question)));
+            rollups.set(search.keyIndex - 1, search.withKeptShares(chosen.get(question), tables));
         }
         return new Proposal(
                 given,
@@ -141,10 +142,10 @@ record Proposal(Parameters given, Parameters parameters, List<RollupForecast> cu
         }
 
         /** A table that the settings came with was measured under other caps, so it never stays. */
-        KeySpec withKeptShares(RollupForecast chosen) {
+        KeySpec withKeptShares(RollupForecast chosen, KeptTables tables) {
             KeySpec rollup = chosen.rollup();
             KeptShare.Table table = chosen.estimated()
-                    ? shares.tableUnder(dayUnder(rollup.caps()).orElseThrow(), chosen.dailyNoise())
+                    ? tables.of(shares, dayUnder(rollup.caps()).orElseThrow(), chosen.dailyNoise())
                     : KeptShare.Table.NONE;
             return new KeySpec(
                     rollup.fields(),
@@ -173,8 +174,7 @@ record Proposal(Parameters given, Parameters parameters, List<RollupForecast> cu
             }
             List<KeyPool.Kept> measured =
                     settings.parallelStream().map(shares::under).toList();
-            boolean estimated = given.estimation().enabled()
-                    && given.keys().get(keyIndex).rule().publishing() == Publishing.DAILY;
+            boolean estimated = question.isEstimatedIn(given);
             for (int setting = 0; setting < measured.size(); setting++) {
                 Calibration day = settings.get(setting);
                 KeySpec changed = day.parameters().keys().get(keyIndex);

@@ -4,6 +4,7 @@ import hushcount.cli.api.Failure;
 import hushcount.cli.generate.Amounts;
 import hushcount.privacy.KeySpec;
 import hushcount.privacy.Parameters;
+import hushcount.privacy.Publishing;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Matcher;
@@ -21,6 +22,12 @@ import picocli.CommandLine.TypeConversionException;
  * @param events the key's raw events in a day
  */
 record Question(List<String> fields, double events, int days, double within) {
+    /** Whether its rollup has estimates, and so needs a table of kept shares. */
+    boolean isEstimatedIn(Parameters given) {
+        return given.estimation().enabled()
+                && given.keys().get(keyIndexIn(given)).rule().publishing() == Publishing.DAILY;
+    }
+
     static final class Converter implements ITypeConverter<Question> {
         private static final Pattern FORM =
                 Pattern.compile("([^:]+):([^:]+):([1-9][0-9]{0,2})d:([1-9][0-9]?(?:\\.[0-9]+)?)%");

@@ -59,6 +59,12 @@ final class QuestionOptions {
         return new RollupKeys(rollups);
     }
 
+    int tablesIn(Parameters given) {
+        return (int) questions.stream()
+                .filter(question -> question.isEstimatedIn(given))
+                .count();
+    }
+
     /** For rows that hold {@link Parameters#fields}. */
     EventSample.Keys ofRows(Parameters given) throws IOException {
         RollupKeys keys = keysIn(given);

@@ -31,7 +31,7 @@ import java.util.stream.Stream;
  */
 record Report(Advice advice, List<RollupOutlooks> rollups, Map<Outlook, Cost> costs, boolean fromRealEvents) {
     static final String NOT_PRIVATE = "These figures come from real events without noise, so they are not private."
-            + " Guard them like the events. Caps and kept shares that you choose by them are published, and no budget covers that choice.";
+            + " Guard them like the events. Caps and shares of the budget that you choose by them are published, and no budget covers that choice.";
 
     private static final List<Integer> SUM_SIZES = List.of(100, 10_000, 200_000);
     private static final int HOURS_IN_A_ROW = 3;

@@ -25,6 +25,7 @@ import picocli.CommandLine;
 /** The files that {@code plan --ask} reads and writes. Unless a test says otherwise, each listener plays one track eight times. */
 class AskTest {
     private static final String CATALOGUE = "track,artist\nt,Ada\n";
+    private static final String WITHOUT_NOISE = "--epsilon=1e7";
 
     @TempDir
     Path work;
@@ -73,12 +74,12 @@ class AskTest {
             out.write(CATALOGUE.getBytes(UTF_8));
         }
 
-        KeySpec rollup = ask(200, "new.toml", "--ask=artist:1600:7d:7.5%", "--measure-only");
+        KeySpec rollup = ask(200, "new.toml", "--ask=artist:1600:7d:7.5%", "--measure-only", WITHOUT_NOISE);
 
         assertThat(rollup.share()).isEqualTo(0.1);
         assertThat(rollup.caps().perKey()).isEqualTo(4);
         assertThat(rollup.rule().kept().events()).isEqualTo(1600);
-        assertThat(rollup.rule().kept().rows()).endsWith(new KeptShare(800, 0.5, 0.04));
+        assertThat(rollup.rule().kept().rows()).endsWith(new KeptShare(800, 0.5, 0.07));
     }
 
     @Test
@@ -94,12 +95,12 @@ class AskTest {
         Files.write(catalogue, tracks);
 
         // The caps keep 40% of all these plays together, and every play of 99 artists.
-        assertThat(ask(plays.stream(), "new.toml", "--ask=artist:20:7d:10%", "--measure-only")
+        assertThat(ask(plays.stream(), "new.toml", "--ask=artist:20:7d:10%", "--measure-only", WITHOUT_NOISE)
                         .rule()
                         .kept()
                         .rows())
                 .extracting(KeptShare::share)
-                .containsExactly(1.0);
+                .containsExactly(1.0, 1.0, 1.0);
     }
 
     @Test

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.within;
 
 import hushcount.cli.send.RefusalSamples;
 import hushcount.cli.send.Row;
-import hushcount.fixtures.KnownBug;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.KeptShare;
 import hushcount.privacy.Parameters;
@@ -17,6 +16,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -32,6 +32,9 @@ class ProposalTest {
 
     @TempDir
     Path work;
+
+    private final Random random = new Random(1);
+    private Parameters budgetOfTables = GIVEN;
 
     private Proposal ask(String... questions) throws IOException {
         QuestionOptions options = new QuestionOptions();
@@ -52,7 +55,12 @@ class ProposalTest {
             }
             sample.add(row);
         }
-        return Proposal.search(sample.busiestDay(null), GIVEN, options.questions, 0);
+        return Proposal.search(
+                sample.busiestDay(null),
+                GIVEN,
+                options.questions,
+                0,
+                new PrivateTables(sample, null, budgetOfTables, options.tablesIn(GIVEN), random));
     }
 
     @Test
@@ -90,17 +98,17 @@ class ProposalTest {
 
     @Test
     void theProposedSettingsSayWhatTheirCapsKeepAndCanBeReadBack() throws IOException {
+        budgetOfTables = PrivateTablesTest.WITHOUT_NOISE;
         Parameters proposed = ask("artist:8k:4d:1%").parameters();
         Settings usual = Settings.DEFAULT;
         String written = SettingsToml.format(
                 new Settings(proposed, usual.lateness(), usual.earliness(), 0, null, usual.watch()));
 
-        assertThat(proposed.keys().get(1).rule().kept().rows()).endsWith(new KeptShare(8000, 1, 0));
+        assertThat(proposed.keys().get(1).rule().kept().rows()).endsWith(new KeptShare(8000, 1, 0.01));
         assertThat(SettingsToml.parse(written).privacy()).isEqualTo(proposed);
     }
 
     @Test
-    @KnownBug(ids = "N221", shownBy = "two tables of the same events")
     void keptSharesOfRealEventsHaveNoise() throws IOException {
         KeptShare.Table first =
                 ask("artist:8k:4d:1%").parameters().keys().get(1).rule().kept();
