@@ -39,6 +39,7 @@ bug of the last round of testing: who found it, its cause, the fix and the test.
 | | [judging-in-passes.md](judging-in-passes.md) | Where a ledger's time goes, smaller records and tables, and the compiler's options |
 | | [cap-state.md](cap-state.md) | What a ledger keeps of each play, why its charges suffice, and how prices and new rollups fit |
 | | [catalogue-rollups.md](catalogue-rollups.md) | Rollups by album, artist and label, the watch list, and what the caps take from an artist's week |
+| | [private-kept-shares.md](private-kept-shares.md) | Noise for the table of what a daily rollup's caps keep |
 | | [daily-estimates.md](daily-estimates.md) | Adding back what a daily rollup's caps refuse, and noticing when the table for it no longer fits |
 | | [catalogue-history.md](catalogue-history.md) | Keeping the catalogue that each day was counted with |
 | | [merged-releases.md](merged-releases.md) | Answering rankings from a merged release |

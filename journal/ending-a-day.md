@@ -16,4 +16,13 @@ Only the chosen options were built.
 
 **What is left.** A copy that has erased early can win an election before it is refilled. A follower that still lacks entries of that day then gets them blank, and must be refilled too. The third copy keeps the day unless it lags as far.
 
+**A pause or a jump?** A node that is cut off cannot tell them apart, and counting each as 10 s made a paused one erase late. Now it waits a minute for another clock, and then takes the gap for a pause. If it was a jump, that costs its own copy, which is refilled.
+One case would cost more. A former leader may hold entries that no other copy has, and if the others had no quorum meanwhile, its log wins. Those entries would reach every copy blank. So while a log ends in uncommitted entries, the node's logs keep their keys until the careful time, and only memory and the listeners' files go.
+
+| Dropped on paper | Why |
+|---|---|
+| Such a copy does not stand for election | With the longest log it also blocks the only other copy that runs, and every copy looks like this just after a start. |
+| A follower refuses blank entries of a day that it keeps | One that has just started does not know which days it keeps. |
+| A node that restarts alone goes by its wall clock | After a power cut all clocks can be wrong while the network is still down. Such a node stays late by its downtime, but no longer waits for the plan. |
+
 **The other steps that cannot be undone.** Minutes and days close by logged time that a majority has reached. Days expire in the controller's log, behind `ExpiryGuard`. `late` and `early` become `retry` while the clocks are disputed. Freezing a plan rested on one node's files: see [L201](bugs/L201.md).

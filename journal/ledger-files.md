@@ -81,7 +81,5 @@ late in the day a filter was refilled for a few percent more room. Page faults i
 - Under small caps, tails of twice the images would take about a tenth off the slots' time, and make opening slower.
 - The slowest checkpoint takes most of a second, when it merges a slot's largest id file. Runs of other shards wait behind it.
 - A resent id of some hours ago costs a read and a scan of its listener's ids. Sorting the oldest file would save the scan.
-- A key whose last link is in a snapshot that Raft deletes, as when a shard moves away, is not overwritten. It stays in a free block until the file system reuses that.
-- Erasure does not reach an entry that the log still holds in memory, as an uncommitted one on a copy without a leader.
 - **Damage can stay hidden after a start.** A start checks only the sizes of a snapshot's files, and the copy counts as sound until the scrub or a read meets the damage. In one simulated run the other two copies were lost 7 s
   later, and `declare-lost` had no sound survivor. The ledger that judges twice reads its snapshot through, and would have been mended first. The copy should do so in the background, and show as starting until then. No test pins this yet.

@@ -6,8 +6,8 @@
 
 **Cause.** The jump made the peers' readings seem old, and the node carried the time on by two clocks that it took for independent. It spread as in [L203](L203.md).
 
-**Fix.** A gap between two looks at the clock counts as 10 s at most. The fix of L203 stands behind that.
+**Fix.** A gap between two looks at the clock counts as 10 s, until no other clock has answered for a minute. The fix of L203 stands behind that.
 
-**Cost.** A node that is paused and then stays cut off erases late by as long as the pause, as one that was down always did.
+**Cost.** A node that wakes after the deadline and stays cut off erases a minute later, and [some logs later still](../ending-a-day.md).
 
 **Tests.** `HorizonTest.aJumpOfBothClocksEndsNoDay`, and `CLOCK_JUMP` in the simulation. `RememberedHorizonTest` now asks every second, where it moved the clock a minute at a time. It demands the same millisecond.

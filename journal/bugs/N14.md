@@ -27,6 +27,9 @@ Folding without a controller was tried and not kept: it erased up to two days la
 
 **Folders that were set aside.** A machine that joined anew kept its former member's listeners in `removed-*` for good. It now destroys their keys at each start (`JoinedFolderTest`).
 
-**Freed blocks are still open** (`DeletedReplicaTest`, expected to fail). Overwriting a key as its snapshot is deleted was rejected on paper: a follower that is fetching that snapshot would take the day for erased. Keeping a link to the key until its day is erased should be safe.
+**Freed blocks.** Raft deleted a moved shard's keys without overwriting them. Doing that as a snapshot is deleted was rejected on paper: a follower that is fetching it would take the day for erased.
+So `LeftKeys` links to each key first, and overwrites it once no folder has it and no node is copying, or else at its day's end. If the disk is too full for the link, the deletion goes on with a warning. `DeletedReplicaTest` shows it.
+
+**Memory.** A log without a leader kept its uncommitted entries cached in plain. Each day's erasure now empties that cache (`EncryptedLogTest`). The heap's garbage is not overwritten.
 
 **Tests.** `KeyErasureTest`, `RememberedHorizonTest`, `HorizonTest`, `OlderDayTest`, and `LeaderlessErasureIT` on real processes.

@@ -6,13 +6,8 @@
 
 **Cause.** `plan` measures it exactly, and only rounds it to two digits.
 
-**Fix.** None yet. Two designs were weighed on paper, and neither was built.
+**Fix.** Tables of real events, and their `kept_under.events`, come only from [noisy sums](../private-kept-shares.md). One run costs the sampled listeners one more day's budget: [the argument](../../docs/internals/privacy-proof.md#12-kept-shares).
 
-- Noise on the finished rows states no budget. Keys are pooled by their exact sizes, so one listener can move a whole key from one row to another.
-- Averaging the tables of 200 disjoint parts of the sample bounds that. But with ten rows it needs a noise of about 0.1 on each share, which is more than the intervals allow for.
+**Cost.** Small keys all get one share, and intervals are a little wider. A sample needs some hundreds of listeners. Tables that 4.0.0 measured stay exact until they are measured again.
 
-The promising way is to pool by noisy sizes, and add noise to each pool's sums of clipped listeners. The estimates' coverage must then be measured again.
-
-**Cost.** None so far.
-
-**Tests.** `ProposalTest.keptSharesOfRealEventsHaveNoise`, which is expected to fail.
+**Tests.** `ProposalTest.keptSharesOfRealEventsHaveNoise`, `NoisySumsTest` and `PrivateTablesTest`.

@@ -10,4 +10,4 @@
 
 **Cost.** None. Two scopes that no single scope can express still give only the first.
 
-**Tests.** `SignOnTest`, with a staged provider. Dex and Entra ID were not run.
+**Tests.** `SignOnTest`, with a staged provider. Keycloak 26.5.6 was run once, with a client as the guide describes, over HTTP on loopback and with Chromium. The dashboard signed in and renewed three times, and `login` worked. A scope held, and both somebody in no group and a revoked token were refused. Dex and Entra ID were not run.

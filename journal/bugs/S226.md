@@ -8,8 +8,14 @@
 
 **Fix.** A node checks a server's certificate when it connects and before each call. The command tries its order first, and claims only if nothing else is in the way. A new secret that is dated before the one in use now fails, where it had passed for a change.
 
-**Still open.** Clients have no roster, and trust whatever `ca.pem` leads to. Ending a secret for them takes a new authority, or a list of revocations that reaches them by another way than the diverted one.
+**Clients** have no roster, and a diverted one can ask no real node. So the retirement is a line of text in `ca.pem`, which the operator hands out again. The commands and both clients obey it. Older clients, browsers and `curl` skip it, and are safe only if they trust an operator's own certificate alone.
 
-**Cost.** A comparison of dates for each call between nodes.
+| Dropped on paper | Why |
+|---|---|
+| A new authority, or trusting only the present secret | Every later change would cut off the clients that lack the new file. |
+| A revocation list | The authority may not sign one, and OpenSSL then wants one from every later secret too. |
+| Name constraints in the authority | The names of older secrets are recorded nowhere. |
 
-**Tests.** `PeerNetworkTest`, with an expected failure for clients, `RevocationsTest`, and `WithholdingIT.emptiedDisksForgetAReplacementAndRepairFindsItAgain`.
+**Cost.** A comparison of dates for each call between nodes. The Python client reads the chain through a private attribute of `ssl`, if `ca.pem` has such a line.
+
+**Tests.** `PeerNetworkTest`, `test_retries.py`, `JoinIT`, `RevocationsTest`, and `WithholdingIT.emptiedDisksForgetAReplacementAndRepairFindsItAgain`.

@@ -40,6 +40,9 @@ public final class LookUpTiming implements Callable<Void> {
     private static final int CALLERS_THAT_OVERLOAD = 100;
     private static final int RESTARTS = 4;
 
+    /** With the usual heap the node refuses some of the callers that overload it, and any refusal ends the audit. */
+    private static final String HEAP_FOR_ALL_CALLERS = "-Xmx12g";
+
     @Option(names = "--seconds", description = "The length of each warm measurement.")
     private int seconds = 15;
 
@@ -68,8 +71,11 @@ public final class LookUpTiming implements Callable<Void> {
     }
 
     private void measureOverHttp() throws IOException, InterruptedException {
-        try (LocalCluster cluster =
-                LocalCluster.temporary().nodes(1).testClock(MIDNIGHT).start()) {
+        try (LocalCluster cluster = LocalCluster.temporary()
+                .nodes(1)
+                .javaOptions(HEAP_FOR_ALL_CALLERS)
+                .testClock(MIDNIGHT)
+                .start()) {
             try (HushcountClient client = cluster.client().connect()) {
                 for (int step = 0; step < STEPS; step++) {
                     play(client, step, MIDNIGHT.plus(STEP.multipliedBy(step)));

@@ -53,10 +53,15 @@ final class NoisySums {
     }
 
     <L> Sum of(List<L> listeners, int cells, Function<L, Part> partOf) {
+        return of(listeners, cells, partOf, 1);
+    }
+
+    /** Clips at so many times the usual length, which keeps more of the heaviest listeners for that much more noise. */
+    <L> Sum of(List<L> listeners, int cells, Function<L, Part> partOf, double headroom) {
         if (sumsLeft-- <= 0) {
             throw new IllegalStateException("the budget is spent");
         }
-        double bound = boundFor(listeners, partOf);
+        double bound = headroom * boundFor(listeners, partOf);
         double stddev = bound * multiplier / Math.sqrt(1 - FOR_THE_BOUND);
         double[] sums = noise(cells, stddev);
         for (L listener : listeners) {

@@ -22,9 +22,12 @@ final class PrivateTables implements KeptTables {
 
     /**
      * What the noise and the clipping hide: bots, the heaviest listeners, and how small keys' audiences differ. It is a standard
-     * deviation of the kept share, as a part of √(kept × lost), and journal/private-kept-shares.md says how it was chosen.
+     * deviation of the kept share, and journal/private-kept-shares.md says how it was chosen.
      */
-    private static final double HIDDEN_SPREAD = 0.1;
+    private static final double HIDDEN_SPREAD = 0.045;
+
+    /** The heaviest listeners lose the most, and sums over all small keys can bear the noise. */
+    private static final double HEADROOM = 2;
 
     /** @param scale all listeners over the sampled ones */
     private record WholeDay(double scale, double events) {}
@@ -45,9 +48,9 @@ final class PrivateTables implements KeptTables {
     public KeptShare.Table of(KeptShares shares, Calibration setting, double noise) {
         List<JudgedDay> days = shares.judgedUnder(setting);
         NoisyKeys keys = new NoisyKeys(sums, days);
-        Sum pooled = sums.of(days, 2, day -> countedAndLostOnSmallKeys(day, keys));
+        Sum pooled = sums.of(days, 2, day -> countedAndLostOnSmallKeys(day, keys), HEADROOM);
         Kept small = keys.shareOfSmallKeys(pooled);
-        Sum squares = sums.of(days, 1, day -> squaredResiduals(day, keys, small.share()));
+        Sum squares = sums.of(days, 1, day -> squaredResiduals(day, keys, small.share()), HEADROOM);
         // A key's few heaviest fans are a matter of chance, which fades as keys grow.
         double byChance = Math.max(0, squares.cells()[0] + squares.stddev()) / keys.eventsOfSmallKeys(pooled);
 
@@ -76,13 +79,12 @@ final class PrivateTables implements KeptTables {
     }
 
     private static Kept widened(Kept kept, double varianceByChance) {
-        double lost = 1 - kept.share();
         return new Kept(
                 kept.share(),
                 Math.sqrt(Math.pow(kept.stddev(), 2)
                         + varianceByChance
-                        + Math.pow(KeyPool.DRIFT * lost, 2)
-                        + Math.pow(HIDDEN_SPREAD, 2) * kept.share() * lost));
+                        + Math.pow(KeyPool.DRIFT * (1 - kept.share()), 2)
+                        + Math.pow(HIDDEN_SPREAD, 2)));
     }
 
     private static Part countedAndLostOnSmallKeys(JudgedDay day, NoisyKeys keys) {

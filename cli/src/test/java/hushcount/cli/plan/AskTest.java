@@ -79,7 +79,7 @@ class AskTest {
         assertThat(rollup.share()).isEqualTo(0.1);
         assertThat(rollup.caps().perKey()).isEqualTo(4);
         assertThat(rollup.rule().kept().events()).isEqualTo(1600);
-        assertThat(rollup.rule().kept().rows()).endsWith(new KeptShare(800, 0.5, 0.07));
+        assertThat(rollup.rule().kept().rows()).endsWith(new KeptShare(800, 0.5, 0.06));
     }
 
     @Test

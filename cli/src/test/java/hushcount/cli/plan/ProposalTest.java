@@ -104,7 +104,7 @@ class ProposalTest {
         String written = SettingsToml.format(
                 new Settings(proposed, usual.lateness(), usual.earliness(), 0, null, usual.watch()));
 
-        assertThat(proposed.keys().get(1).rule().kept().rows()).endsWith(new KeptShare(8000, 1, 0.01));
+        assertThat(proposed.keys().get(1).rule().kept().rows()).endsWith(new KeptShare(8000, 1, 0.05));
         assertThat(SettingsToml.parse(written).privacy()).isEqualTo(proposed);
     }
 
