@@ -1,6 +1,7 @@
 package hushcount.bench.faults;
 
 import hushcount.bench.faults.machine.Volume;
+import hushcount.bench.faults.machine.WallClock;
 import java.util.EnumSet;
 
 /** What can be done to a local cluster. No fault takes synced data from more than one node. */
@@ -42,20 +43,42 @@ enum Fault {
     /** While a node joins or is drained, one node or more are killed, and one may lose its disk. */
     CRASH_DURING_MOVE,
     /** A node dies, and its copies must be rebuilt elsewhere unasked. */
-    GONE_FOR_GOOD;
+    GONE_FOR_GOOD,
+    /** A node runs for a tenth of the time, in turns too short for it to seem dead. Releases must go on. */
+    SLOW_NODE,
+    /** A node's wall clock leaps by hours or months while the node stands still, and later back. It takes faketime. */
+    CLOCK_JUMP,
+    /** The lateness changes while a node is away, which returns after midnight. The next, like this one, takes a test clock. */
+    CHANGED_LATENESS,
+    /** The controller's leader has no room for the catalogue when a day is planned. It takes root. */
+    MISSING_CATALOGUE;
 
-    boolean isPossibleHere() {
-        return !EnumSet.of(POWER_LOSS, BLACKOUT, HUNG_DISK).contains(this) || Volume.isAvailable();
+    boolean isPossible(boolean onTestClock) {
+        return switch (this) {
+            case POWER_LOSS, BLACKOUT, HUNG_DISK -> Volume.isAvailable();
+            case CLOCK_JUMP -> WallClock.isAvailable();
+            case CHANGED_LATENESS -> onTestClock;
+            case MISSING_CATALOGUE -> onTestClock && Volume.isAvailable();
+            default -> true;
+        };
     }
 
     /** Whether every disk keeps what was synced, and takes writes in good time. */
     boolean sparesDisks() {
         return compareTo(BLACKOUT) <= 0
-                || EnumSet.of(SPIKE, LEAP_TO_MIDNIGHT, ADD_NODE, DRAIN_NODE).contains(this);
+                || EnumSet.of(
+                                SPIKE,
+                                LEAP_TO_MIDNIGHT,
+                                ADD_NODE,
+                                DRAIN_NODE,
+                                CLOCK_JUMP,
+                                CHANGED_LATENESS,
+                                MISSING_CATALOGUE)
+                        .contains(this);
     }
 
-    /** Whether the targets for the loss of one node apply. */
-    boolean hasTargets() {
-        return compareTo(PAUSE_CONTROLLER) <= 0;
+    /** Whether it may cost only seconds, as the loss of one node and a spike do. */
+    boolean isMild() {
+        return compareTo(PAUSE_CONTROLLER) <= 0 || this == SPIKE;
     }
 }

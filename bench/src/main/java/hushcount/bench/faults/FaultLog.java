@@ -1,6 +1,7 @@
 package hushcount.bench.faults;
 
 import hushcount.bench.faults.history.History.Span;
+import hushcount.bench.faults.history.History.Strike;
 import hushcount.cli.api.Failure;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -13,12 +14,11 @@ import java.util.List;
 
 /** The faults that came from outside: lines of a time and a name, in order. Each is blamed for all until the next. */
 final class FaultLog {
-    record Entry(String name, Span span) {}
 
     private FaultLog() {}
 
-    static List<Entry> read(Path file) throws IOException {
-        List<Entry> entries = new ArrayList<>();
+    static List<Strike> read(Path file) throws IOException {
+        List<Strike> entries = new ArrayList<>();
         long until = System.nanoTime();
         for (String line : Files.readAllLines(file).reversed()) {
             String[] timeAndName = line.strip().split("\\s+", 2);
@@ -26,7 +26,7 @@ final class FaultLog {
                 long from = System.nanoTime()
                         - Duration.between(parse(timeAndName[0], file), Instant.now())
                                 .toNanos();
-                entries.addFirst(new Entry(timeAndName[1], new Span(from, until)));
+                entries.addFirst(new Strike(timeAndName[1], new Span(from, until)));
                 until = from;
             }
         }

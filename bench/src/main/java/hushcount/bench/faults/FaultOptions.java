@@ -4,12 +4,16 @@ import hushcount.cli.generate.Amounts;
 import hushcount.generator.Pace;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options of {@code bench/run faults}. */
 final class FaultOptions {
+    static final String UNTIMED =
+            "Print the waits that were too long, but do not fail for them, as on a shared machine.";
+
     enum Mode {
         /** A test clock and no noise. */
         EXACT,
@@ -65,6 +69,9 @@ final class FaultOptions {
     @Option(names = "--patience", converter = Amounts.Length.class, description = "How long a recovery may take.")
     Duration patience = Duration.ofMinutes(5);
 
+    @Option(names = "--untimed", description = UNTIMED)
+    boolean untimed;
+
     @Option(
             names = "--kafka",
             description = "A broker without a login. Some events then go through 'send --kafka', and releases come back"
@@ -77,6 +84,12 @@ final class FaultOptions {
 
     @Option(names = "--mode", description = "Without --dir: exact or noisy, on a test clock, or real.")
     Mode mode = Mode.EXACT;
+
+    @Option(
+            names = "--test-clock",
+            description = "Without --dir: when it starts, instead of some minutes before a midnight.")
+    @Nullable
+    Instant testClock;
 
     @Option(names = "--nodes", description = "Without --dir: the nodes to start with.")
     int nodes = 3;

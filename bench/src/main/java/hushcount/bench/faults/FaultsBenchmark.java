@@ -2,7 +2,6 @@ package hushcount.bench.faults;
 
 import hushcount.bench.Figures;
 import hushcount.bench.faults.FaultOptions.Mode;
-import hushcount.bench.faults.Saboteur.Outage;
 import hushcount.bench.faults.history.History.Span;
 import hushcount.bench.faults.judge.Findings;
 import hushcount.bench.faults.judge.Findings.Promise;
@@ -21,7 +20,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -30,7 +29,7 @@ import picocli.CommandLine.Mixin;
 @Command(
         name = "faults",
         description = "Records what clients see while faults strike, and judges it against the promises."
-                + " Exits with 1 on a violation.")
+                + " Exits with 1 on a violation or a missed target.")
 public final class FaultsBenchmark implements Callable<Integer> {
     private static final Instant MIDNIGHT = Instant.parse("2026-03-06T00:00:00Z");
     private static final int MOST_MINUTES_TO_MIDNIGHT = 12;
@@ -72,7 +71,7 @@ public final class FaultsBenchmark implements Callable<Integer> {
             if (options.faultLog != null) {
                 more.put("logged_faults", scorecard.byKind(FaultLog.read(options.faultLog)));
             }
-            return report(trial, ruling, List.of(), more).counts().isEmpty();
+            return report(trial, ruling, more).passes(options.untimed);
         }
     }
 
@@ -82,7 +81,7 @@ public final class FaultsBenchmark implements Callable<Integer> {
                 options.bulk,
                 options.bulkScale,
                 trial.clockAhead,
-                (due, answered) -> trial.bulkWaits.add(new Span(due, answered)))) {
+                (due, answered) -> trial.history.bulkWaits.add(new Span(due, answered)))) {
             while (!bulk.awaitEnd(options.patience, PROGRESS_GAP)) {
                 trial.say(bulk.progress());
             }
@@ -96,8 +95,7 @@ public final class FaultsBenchmark implements Callable<Integer> {
         Path dir = Files.createTempDirectory("hushcount-faults-");
         System.err.println(
                 "The cluster and its logs are in " + dir + ", which is kept after a violation or a missed target.");
-        boolean passed;
-        boolean metTargets;
+        Findings findings;
         try (LocalCluster cluster = localCluster(dir).start();
                 Nodes nodes = new Nodes(dir)) {
             Trial trial = new Trial(nodes, options);
@@ -107,15 +105,18 @@ public final class FaultsBenchmark implements Callable<Integer> {
                     trial) {
                 sabotage(trial, fleet, saboteur);
             }
-            Findings findings = report(
-                    trial, Judge.judge(trial.history, trial.rules, trial.keys), saboteur.outages(), new Figures());
-            passed = findings.counts().isEmpty();
-            metTargets = findings.misses().isEmpty() && new Scorecard(trial).meetsTargets(saboteur.outages());
+            findings = report(
+                    trial,
+                    Judge.judge(trial.history, trial.rules, trial.keys),
+                    new Figures()
+                            .put("faults", saboteur.strikes())
+                            .put("rollback_tried", trial.history.rollback != null)
+                            .put("mild_faults", new Scorecard(trial).mildFaults()));
         }
-        if (passed && metTargets) {
+        if (findings.examples().isEmpty()) {
             Directories.deleteTree(dir);
         }
-        return passed;
+        return findings.passes(options.untimed);
     }
 
     private LocalCluster.Builder localCluster(Path dir) throws IOException {
@@ -126,7 +127,8 @@ public final class FaultsBenchmark implements Callable<Integer> {
                         + Files.readString(options.config)));
         if (options.mode != Mode.REAL) {
             int minutesToMidnight = 2 + Math.floorMod(options.seed, MOST_MINUTES_TO_MIDNIGHT - 1);
-            builder.testClock(MIDNIGHT.minus(Duration.ofMinutes(minutesToMidnight)));
+            builder.testClock(Objects.requireNonNullElse(
+                    options.testClock, MIDNIGHT.minus(Duration.ofMinutes(minutesToMidnight))));
         }
         return options.port == null ? builder : builder.port(options.port);
     }
@@ -152,9 +154,9 @@ public final class FaultsBenchmark implements Callable<Integer> {
         }
     }
 
-    private Findings report(Trial trial, Ruling ruling, List<Outage> outages, Figures more) {
+    private Findings report(Trial trial, Ruling ruling, Figures more) {
         ruling.findings().examples().forEach(System.err::println);
-        new Scorecard(trial).figures(options, ruling, outages).putAll(more).print();
+        new Scorecard(trial).figures(options, ruling).putAll(more).print();
         return ruling.findings();
     }
 }

@@ -3,27 +3,39 @@ package hushcount.bench.faults;
 import hushcount.bench.faults.history.Answer;
 import hushcount.bench.faults.load.Nodes;
 import hushcount.cli.admin.AdminCommand;
+import hushcount.cli.api.Api;
 import hushcount.cli.api.Deadline;
 import hushcount.cli.api.Failure;
 import hushcount.cli.local.FreePorts;
 import hushcount.cli.local.LocalCluster;
 import hushcount.cli.local.LocalNode;
+import hushcount.formats.Json;
+import hushcount.server.admin.AdminRequest;
 import hushcount.server.identity.NodeDirectory;
 import hushcount.server.identity.Role;
+import hushcount.server.settings.Settings;
+import hushcount.server.settings.SettingsToml;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import picocli.CommandLine;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+import tools.jackson.dataformat.toml.TomlMapper;
 
-/** The members of a local cluster, as its operator adds, drains and watches them. */
+/** The members of a local cluster, as its operator configures, adds, drains and watches them. */
 final class Fleet implements AutoCloseable {
     /** A status may be older than a restart, so one good answer proves nothing. */
     private static final Duration CALM = Duration.ofSeconds(2);
@@ -58,6 +70,23 @@ final class Fleet implements AutoCloseable {
 
     private Optional<LocalNode> named(JsonNode id) {
         return members.stream().filter(node -> node.id().equals(id.asString())).findAny();
+    }
+
+    /** Edits the settings, as their file has them, and returns the day from which that holds. */
+    LocalDate configure(LocalNode through, Consumer<ObjectNode> edit) {
+        Api operator = cluster.api(through, Role.OPERATOR);
+        Settings present = Json.MAPPER.treeToValue(
+                operator.admin(new AdminRequest.ShowConfig()).required("settings"), Settings.class);
+        ObjectNode file = TomlMapper.shared().readValue(SettingsToml.format(present), ObjectNode.class);
+        edit.accept(file);
+        Settings next = SettingsToml.parse(TomlMapper.shared().writeValueAsString(file));
+        return LocalDate.parse(operator.admin(new AdminRequest.ApplyConfig(next))
+                .required("from_day")
+                .asString());
+    }
+
+    void storeCatalogue(LocalNode through, Path csv) throws IOException {
+        cluster.api(through, Role.OPERATOR).order("/v1/catalogue", csv, Map.of("Content-Type", "text/csv"));
     }
 
     void awaitRebuiltWithout(LocalNode dead) {

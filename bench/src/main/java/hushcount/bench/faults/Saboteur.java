@@ -1,9 +1,13 @@
 package hushcount.bench.faults;
 
 import hushcount.bench.faults.history.History.Span;
+import hushcount.bench.faults.history.History.Strike;
+import hushcount.bench.faults.load.Chores;
 import hushcount.bench.faults.machine.Disks;
 import hushcount.bench.faults.machine.Volume;
+import hushcount.bench.faults.machine.WallClock;
 import hushcount.cli.api.Deadline;
+import hushcount.cli.api.Failure;
 import hushcount.cli.local.LocalNode;
 import java.io.IOException;
 import java.time.Duration;
@@ -12,6 +16,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -23,32 +28,39 @@ final class Saboteur {
     /** Long enough to show a miss of either target. */
     private static final int OUTAGE_MILLIS = 6_000;
 
-    /** From the strike to the start of its undoing. */
-    record Outage(Fault fault, long fromNanos, long toNanos) {}
+    private static final int SLOW_TURN_MILLIS = 25;
+
+    private interface VolumeFault {
+        void strike(Map<LocalNode, Volume> volumes) throws IOException;
+    }
 
     private final Trial trial;
     private final Fleet fleet;
     private final Disks disks;
     private final Random random;
-    private final List<Outage> outages = new ArrayList<>();
+    private final Eve eve;
     private final List<Fault> deck = new ArrayList<>();
+    private int strikes;
 
     Saboteur(Trial trial, Fleet fleet, Disks disks, long seed) {
         this.trial = trial;
         this.fleet = fleet;
         this.disks = disks;
+        this.eve = new Eve(trial, fleet);
         this.random = new Random(seed);
         trial.history.knowsFaults = true;
     }
 
-    List<Outage> outages() {
-        return outages;
+    int strikes() {
+        return strikes;
     }
 
     /** Every kind of fault comes once before any comes again. */
     Fault draw() {
         if (deck.isEmpty()) {
-            Stream.of(Fault.values()).filter(Fault::isPossibleHere).forEach(deck::add);
+            Stream.of(Fault.values())
+                    .filter(fault -> fault.isPossible(trial.time.isTestClock()))
+                    .forEach(deck::add);
             Collections.shuffle(deck, random);
         }
         return deck.removeLast();
@@ -56,6 +68,9 @@ final class Saboteur {
 
     /** Tells whether the cluster recovered. */
     boolean strike(Fault fault) throws IOException {
+        if (!fault.isPossible(trial.time.isTestClock())) {
+            throw new Failure(fault + " needs root, faketime or a test clock, which this run lacks");
+        }
         if ((fault == Fault.DRAIN_NODE || fault == Fault.GONE_FOR_GOOD)
                 && fleet.members().size() <= FEWEST_NODES
                 && !strike(Fault.ADD_NODE)) {
@@ -68,9 +83,13 @@ final class Saboteur {
                 + nodes.stream().map(LocalNode::id).toList());
         long from = System.nanoTime();
         Runnable undo = inflict(fault, nodes);
-        outages.add(new Outage(fault, from, System.nanoTime()));
+        Span span = new Span(from, System.nanoTime());
+        strikes++;
+        if (fault.isMild()) {
+            trial.history.mildFaults.add(new Strike(fault.name(), span));
+        }
         if (!fault.sparesDisks()) {
-            trial.history.diskFaults.add(new Span(from, System.nanoTime()));
+            trial.history.diskFaults.add(span);
         }
         undo.run();
         trial.time.setHeld(false);
@@ -93,7 +112,7 @@ final class Saboteur {
         Consumer<LocalNode> putFirst = victim -> Collections.swap(nodes, 0, nodes.indexOf(victim));
         if (fault == Fault.KILL_CONTROLLER || fault == Fault.PAUSE_CONTROLLER) {
             fleet.controller().ifPresent(putFirst);
-        } else if (fault.hasTargets() || fault == Fault.LONE_NODE_LOSES_DISK) {
+        } else if (fault.isMild() || fault == Fault.SLOW_NODE || fault == Fault.LONE_NODE_LOSES_DISK) {
             fleet.leaderOfMostLedgers().ifPresent(putFirst);
         }
         if (fault == Fault.OLD_DISK && !disks.hasCopyOf(nodes.getFirst())) {
@@ -201,19 +220,70 @@ final class Saboteur {
                 fleet.awaitRebuiltWithout(victim);
                 fleet.drain(victim);
             }
+            case SLOW_NODE -> slowDown(victim);
+            case CLOCK_JUMP -> jumpClock(victim);
+            case CHANGED_LATENESS -> {
+                trial.time.setHeld(true);
+                boolean paused = random.nextBoolean();
+                if (paused) {
+                    victim.pause();
+                } else {
+                    victim.kill();
+                }
+                eve.changeLateness(others.getFirst());
+                if (paused) {
+                    return victim::resume;
+                }
+            }
+            case MISSING_CATALOGUE -> withholdCatalogue(nodes);
         }
         return this::startStopped;
     }
 
-    /** Data is copied to the volumes and back one node at a time, since a majority of copies would halt the cluster. */
+    private void slowDown(LocalNode victim) {
+        try (Chores brake = new Chores(failure -> trial.history.stalls.add("the slow node: " + failure))) {
+            brake.every(Duration.ofMillis(1), 1, () -> {
+                victim.pause();
+                sleep(9 * SLOW_TURN_MILLIS);
+                victim.resume();
+                sleep(SLOW_TURN_MILLIS);
+            });
+            sleep(3 * OUTAGE_MILLIS);
+            expectARelease("beside the slow node");
+        }
+    }
+
+    private void jumpClock(LocalNode victim) throws IOException {
+        WallClock clock = new WallClock(victim);
+        if (!fleet.awaitSettled()) {
+            return;
+        }
+        Duration leap = Duration.ofHours((random.nextInt(4) == 0 ? -1L : 1L) << random.nextInt(1, 13));
+        for (Duration error : List.of(leap, Duration.ZERO)) {
+            trial.say("putting the clock of " + victim.id() + " ahead by " + error);
+            victim.pause();
+            clock.setError(error);
+            sleep(random.nextInt(3_000));
+            victim.resume();
+            sleep(OUTAGE_MILLIS);
+            expectARelease("after the clock's leap");
+        }
+        victim.stop();
+    }
+
+    /** Every node gets a volume, since the one that is restarted onto it stops leading. */
+    private void withholdCatalogue(List<LocalNode> nodes) throws IOException {
+        trial.time.setHeld(true);
+        onVolumes(nodes, volumes -> {
+            LocalNode leader = fleet.controller().orElse(nodes.getFirst());
+            trial.say("filling the disk of " + leader.id());
+            eve.planWithoutCatalogueOn(
+                    Objects.requireNonNull(volumes.get(leader)), nodes.get(leader.equals(nodes.getFirst()) ? 1 : 0));
+        });
+    }
+
     private void cutPower(List<LocalNode> victims, boolean afterHanging) throws IOException {
-        Map<LocalNode, Volume> volumes = new LinkedHashMap<>();
-        try {
-            for (LocalNode node : victims) {
-                node.kill();
-                volumes.put(node, new Volume(node.directory().data()));
-                restartAndSettle();
-            }
+        onVolumes(victims, volumes -> {
             if (afterHanging) {
                 trial.say("hanging the disk of " + victims.getFirst().id());
                 volumes.values().iterator().next().hang(() -> {
@@ -231,6 +301,19 @@ final class Saboteur {
             for (Volume volume : volumes.values()) {
                 volume.remount();
             }
+        });
+    }
+
+    /** Data is copied to the volumes and back one node at a time, since a majority of copies would halt the cluster. */
+    private void onVolumes(List<LocalNode> victims, VolumeFault fault) throws IOException {
+        Map<LocalNode, Volume> volumes = new LinkedHashMap<>();
+        try {
+            for (LocalNode node : victims) {
+                node.kill();
+                volumes.put(node, new Volume(node.directory().data()));
+                restartAndSettle();
+            }
+            fault.strike(volumes);
         } finally {
             for (Map.Entry<LocalNode, Volume> mounted : volumes.entrySet()) {
                 restartAndSettle();

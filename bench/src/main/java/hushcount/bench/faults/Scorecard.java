@@ -1,14 +1,13 @@
 package hushcount.bench.faults;
 
 import hushcount.bench.Figures;
-import hushcount.bench.faults.Saboteur.Outage;
 import hushcount.bench.faults.history.History;
-import hushcount.bench.faults.history.History.Exchange;
 import hushcount.bench.faults.history.History.Span;
 import hushcount.bench.faults.history.History.Status;
+import hushcount.bench.faults.history.History.Strike;
 import hushcount.bench.faults.history.Rules;
+import hushcount.bench.faults.judge.Impact;
 import hushcount.bench.faults.judge.Judge.Ruling;
-import hushcount.bench.faults.load.Senders;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;
@@ -19,28 +18,10 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** Turns a finished trial into figures: what was checked, what was violated, and how long faults were felt. */
 final class Scorecard {
     private static final double SECOND = 1e9;
-    private static final double ACKNOWLEDGEMENT_TARGET_SECONDS = 3;
-    private static final double RELEASE_TARGET_SECONDS = 5;
-
-    /** A minute that ended this long before a fault may still be on its way. */
-    private static final long RELEASE_UNDER_WAY_NANOS = 500_000_000;
-
-    private record Impact(double stall, double lag, long unmendedReads) {
-        boolean meetsTargets() {
-            return stall <= ACKNOWLEDGEMENT_TARGET_SECONDS && lag <= RELEASE_TARGET_SECONDS && unmendedReads == 0;
-        }
-
-        void print(String cause) {
-            System.err.printf(
-                    "%-20s acknowledgements waited %.2f s, a release %.2f s; %d reads not mended%n",
-                    cause, stall, lag, unmendedReads);
-        }
-    }
 
     private final Trial trial;
 
@@ -48,7 +29,7 @@ final class Scorecard {
         this.trial = trial;
     }
 
-    Figures figures(FaultOptions options, Ruling ruling, List<Outage> outages) {
+    Figures figures(FaultOptions options, Ruling ruling) {
         History history = trial.history;
         Map<Status, Long> verdicts = history.exchanges.stream()
                 .flatMap(exchange -> exchange.results().stream())
@@ -56,7 +37,7 @@ final class Scorecard {
                         History.Result::status, () -> new EnumMap<>(Status.class), Collectors.counting()));
         Figures attempts = new Figures();
         verdicts.forEach((status, count) -> attempts.put(status.name().toLowerCase(Locale.ROOT), count));
-        Figures figures = new Figures()
+        return new Figures()
                 .put(
                         "violations",
                         ruling.findings().counts().values().stream()
@@ -80,6 +61,7 @@ final class Scorecard {
                 .put("events_in_doubt", ruling.doubtfulEvents())
                 .put("other_payloads_ignored", ruling.otherPayloads())
                 .put("capped_with_room", ruling.cappedWithRoom())
+                .put("short_fingerprints", ruling.fingerprintLoss())
                 .put("watched_nodes", trial.watch.size())
                 .put(
                         "http_waits",
@@ -108,38 +90,38 @@ final class Scorecard {
                 .put("changes_checked", history.changes.size())
                 .put("acknowledgements", acknowledgementWaits())
                 .put("releases", releaseLags())
-                .put("worst_release_lag_seconds", trial.time.worstLagNanos(Long.MIN_VALUE, Long.MAX_VALUE) / SECOND)
-                .put("unmended_reads", trial.readers.unmended().size());
-        return outages.isEmpty()
-                ? figures
-                : figures.put("faults", outages.size())
-                        .put("rollback_tried", history.rollback != null)
-                        .put("one_node_lost", targets(outages));
+                .put(
+                        "worst_release_lag_seconds",
+                        history.releaseWaits.values().stream()
+                                .mapToDouble(Span::seconds)
+                                .max()
+                                .orElse(0))
+                .put("unmended_reads", history.unmendedReads.size());
     }
 
     /** The waits for the Java client's batches, and the stretches in which some took over a second. */
     private Figures acknowledgementWaits() {
         List<Span> stalls = stalls();
-        return spread(byClient().mapToDouble(Scorecard::seconds), ACKNOWLEDGEMENT_TARGET_SECONDS)
+        return spread(trial.history.clientWaits().mapToDouble(Span::seconds), Impact.MOST_STALL_SECONDS)
                 .put("stalls", stalls.size())
                 .put(
                         "stalled_seconds",
-                        stalls.stream().mapToDouble(Scorecard::seconds).sum())
+                        stalls.stream().mapToDouble(Span::seconds).sum())
                 .put(
                         "longest_stall_seconds",
-                        stalls.stream().mapToDouble(Scorecard::seconds).max().orElse(0));
+                        stalls.stream().mapToDouble(Span::seconds).max().orElse(0));
     }
 
     /** Of any batch of the Java client. */
     double longestWaitSeconds() {
-        return byClient().mapToDouble(Scorecard::seconds).max().orElse(0);
+        return trial.history.clientWaits().mapToDouble(Span::seconds).max().orElse(0);
     }
 
     private Figures releaseLags() {
         return spread(
                 IntStream.rangeClosed(trial.time.firstMinute(), trial.time.now().published())
-                        .mapToDouble(minute -> trial.time.lagNanos(minute) / SECOND),
-                RELEASE_TARGET_SECONDS);
+                        .mapToDouble(minute -> trial.history.lagSeconds(minute)),
+                Impact.MOST_LAG_SECONDS);
     }
 
     private static Figures spread(DoubleStream seconds, double target) {
@@ -165,7 +147,7 @@ final class Scorecard {
             System.err.printf(
                     "%s\t%.2f\t%d\t%d\t%d\t%d%n",
                     History.startOf(minute),
-                    trial.time.lagNanos(minute) / SECOND,
+                    trial.history.lagSeconds(minute),
                     size.nodes(),
                     size.nodesUp(),
                     size.ledgerShards(),
@@ -175,19 +157,16 @@ final class Scorecard {
 
     /** For faults that came from outside: when they were felt, to be held against their own log. */
     void printDisturbances() {
-        stalls().forEach(stall -> impact(stall.fromNanos(), stall.toNanos()).print(stall + ":"));
+        stalls().forEach(stall -> print(stall.toString(), Impact.of(trial.history, stall)));
     }
 
     /** What each logged fault cost, and the worst of each kind. */
-    Figures byKind(List<FaultLog.Entry> faults) {
+    Figures byKind(List<Strike> faults) {
         Map<String, List<Impact>> impacts = new LinkedHashMap<>();
-        for (FaultLog.Entry fault : faults) {
+        for (Strike fault : faults) {
             // What still waits when the next fault strikes is that one's from then on.
-            Impact impact = impact(
-                    fault.span().fromNanos(),
-                    fault.span().toNanos(),
-                    fault.span().toNanos());
-            impact.print(fault.name() + ":");
+            Impact impact = Impact.of(trial.history, fault.span(), fault.span().toNanos());
+            print(fault.name(), impact);
             impacts.computeIfAbsent(fault.name(), _ -> new ArrayList<>()).add(impact);
         }
         Figures figures = new Figures();
@@ -196,8 +175,9 @@ final class Scorecard {
     }
 
     private List<Span> stalls() {
-        List<Span> slow = byClient()
-                .filter(span -> seconds(span) > 1)
+        List<Span> slow = trial.history
+                .clientWaits()
+                .filter(span -> span.seconds() > 1)
                 .sorted(Comparator.comparingLong(Span::fromNanos))
                 .toList();
         List<Span> stalls = new ArrayList<>();
@@ -208,27 +188,14 @@ final class Scorecard {
         return stalls;
     }
 
-    private Stream<Span> byClient() {
-        return Stream.concat(
-                trial.bulkWaits.stream(),
-                trial.history.exchanges.stream()
-                        .filter(exchange -> exchange.via().equals(Senders.JAVA_CLIENT))
-                        .map(Exchange::span));
-    }
-
-    private static double seconds(Span span) {
-        return (span.toNanos() - span.fromNanos()) / SECOND;
-    }
-
-    private Figures targets(List<Outage> outages) {
+    /** The worst that the mild faults cost. */
+    Figures mildFaults() {
         List<Impact> impacts = new ArrayList<>();
-        for (Outage outage : outages) {
-            if (outage.fault().hasTargets()) {
-                impacts.add(impact(outage.fromNanos(), outage.toNanos()));
-                impacts.getLast().print(outage.fault() + ":");
-            }
+        for (Strike fault : trial.history.mildFaults) {
+            impacts.add(Impact.of(trial.history, fault.span()));
+            print(fault.name(), impacts.getLast());
         }
-        return worstOf(impacts).put("targets_met", meetsTargets(outages));
+        return worstOf(impacts);
     }
 
     private static Figures worstOf(List<Impact> impacts) {
@@ -236,41 +203,16 @@ final class Scorecard {
                 .put("faults", impacts.size())
                 .put(
                         "worst_acknowledgement_wait_seconds",
-                        impacts.stream().mapToDouble(Impact::stall).max().orElse(0))
+                        impacts.stream().mapToDouble(Impact::stallSeconds).max().orElse(0))
                 .put(
                         "worst_release_lag_seconds",
-                        impacts.stream().mapToDouble(Impact::lag).max().orElse(0))
+                        impacts.stream().mapToDouble(Impact::lagSeconds).max().orElse(0))
                 .put(
                         "unmended_reads",
                         impacts.stream().mapToLong(Impact::unmendedReads).sum());
     }
 
-    boolean meetsTargets(List<Outage> outages) {
-        return outages.stream()
-                .filter(outage -> outage.fault().hasTargets())
-                .allMatch(outage -> impact(outage.fromNanos(), outage.toNanos()).meetsTargets());
-    }
-
-    private Impact impact(long fromNanos, long toNanos) {
-        return impact(fromNanos, toNanos, Long.MAX_VALUE);
-    }
-
-    private Impact impact(long fromNanos, long toNanos, long blamedUntilNanos) {
-        return new Impact(
-                stallSeconds(fromNanos, toNanos, blamedUntilNanos),
-                trial.time.worstLagNanos(fromNanos - RELEASE_UNDER_WAY_NANOS, toNanos) / SECOND,
-                trial.readers.unmended().stream()
-                        .filter(read -> read.fromNanos() <= toNanos && read.toNanos() >= fromNanos)
-                        .count());
-    }
-
-    /** The Java client's batches span the shards, so the slowest shows when the last shard came back. */
-    private double stallSeconds(long fromNanos, long toNanos, long blamedUntilNanos) {
-        return byClient()
-                        .filter(wait -> wait.fromNanos() <= toNanos)
-                        .mapToLong(wait ->
-                                Math.min(wait.toNanos(), blamedUntilNanos) - Math.max(wait.fromNanos(), fromNanos))
-                        .reduce(0, Math::max)
-                / SECOND;
+    private static void print(String cause, Impact impact) {
+        System.err.printf("%-20s %s%n", cause + ":", impact);
     }
 }

@@ -31,13 +31,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -45,6 +44,8 @@ import tools.jackson.databind.JsonNode;
 final class Trial implements AutoCloseable {
     /** How long a rolled-back cluster gets to publish what it must not. */
     private static final Duration TEMPTATION = Duration.ofSeconds(10);
+
+    private static final int STATUS_TRIES = 15;
 
     final History history = new History();
     final Nodes nodes;
@@ -57,9 +58,6 @@ final class Trial implements AutoCloseable {
 
     /** Of a clock that runs at the real pace. */
     final Duration clockAhead;
-
-    /** From when each batch of a bulk load was due until its last verdict. */
-    final Queue<History.Span> bulkWaits = new ConcurrentLinkedQueue<>();
 
     /** The cluster's size, as its status last showed it while each minute was open. */
     private final NavigableMap<Integer, Size> sizes = new ConcurrentSkipListMap<>();
@@ -86,6 +84,7 @@ final class Trial implements AutoCloseable {
         this.rules = Rules.of(privacy.json());
         this.time = new Timekeeper(
                 nodes,
+                history,
                 privacy.isFromTestCluster(),
                 privacy.isFromTestCluster() ? start.toEpochMilli() : System.currentTimeMillis());
         this.keys = new Keys(rules.kinds(), "check" + Long.toString(System.currentTimeMillis(), 36));
@@ -114,19 +113,19 @@ final class Trial implements AutoCloseable {
         senders.start(chores, watch);
         readers.start(chores, !options.bulk.isEmpty());
         chores.every(Duration.ofSeconds(2), 1, () -> nodes.status().ifPresent(this::noteSize));
-        chores.every(Duration.ofSeconds(1), 5, () -> readPlan(today));
-        chores.every(Duration.ofSeconds(1), 1, this::readKnownKeyThreshold);
+        chores.every(Duration.ofSeconds(1), 5, () -> readFirstPlan(today));
+        chores.every(Duration.ofSeconds(1), 1, () -> readPlanOf(time.openMinute() / History.DAY_MINUTES));
         chores.every(
                 Duration.ofSeconds(30),
                 1,
                 () -> say("%d batches so far; the last lag was %.1f s; %s"
                         .formatted(
                                 history.exchanges.size(),
-                                time.lagNanos(time.now().published()) / 1e9,
+                                history.lagSeconds(time.now().published()),
                                 sizeAt(time.openMinute()))));
     }
 
-    private void readPlan(String path) {
+    private void readFirstPlan(String path) {
         URI node = nodes.any();
         Answer answer = nodes.ask(node, Role.ANALYST, path, null, Nodes.READ_PATIENCE);
         if (answer.status() == 200) {
@@ -134,8 +133,8 @@ final class Trial implements AutoCloseable {
         }
     }
 
-    private void readKnownKeyThreshold() {
-        int day = time.openMinute() / History.DAY_MINUTES;
+    /** Tells whether a node gave it. */
+    boolean readPlanOf(int day) {
         Answer answer = nodes.ask(
                 nodes.any(), Role.ANALYST, "/v1/privacy?day=" + LocalDate.ofEpochDay(day), null, Nodes.READ_PATIENCE);
         if (answer.status() == 200) {
@@ -143,7 +142,9 @@ final class Trial implements AutoCloseable {
                     .path("known_key_stddevs")
                     .doubleValueOpt()
                     .ifPresent(stddevs -> history.knownKeyThresholds.put(day, stddevs));
+            history.kindsByDay.putIfAbsent(day, Rules.Kind.allOf(answer.json()));
         }
+        return answer.status() == 200;
     }
 
     private void noteSize(JsonNode status) {
@@ -194,7 +195,10 @@ final class Trial implements AutoCloseable {
         if (Deadline.after(patience).await(done)) {
             return true;
         }
-        Optional<JsonNode> status = nodes.status().or(nodes::status).or(nodes::status);
+        Optional<JsonNode> status = Stream.generate(nodes::status)
+                .limit(STATUS_TRIES)
+                .flatMap(Optional::stream)
+                .findFirst();
         history.stalls.add("waited %d s until %s; status: %s"
                 .formatted(
                         patience.toSeconds(),

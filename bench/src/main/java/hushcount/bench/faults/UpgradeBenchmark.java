@@ -11,7 +11,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -22,7 +21,7 @@ import picocli.CommandLine.Option;
         name = "upgrade",
         description =
                 "Builds a next release, then upgrades to it, goes back, upgrades and finalizes, node by node under"
-                        + " the fault checker's load. Exits with 1 on a violation.")
+                        + " the fault checker's load. Exits with 1 on a violation or a missed target.")
 public final class UpgradeBenchmark implements Callable<Integer> {
     private static final Instant START = Instant.parse("2026-03-05T22:00:00Z");
 
@@ -31,6 +30,9 @@ public final class UpgradeBenchmark implements Callable<Integer> {
 
     @Option(names = "--rate", description = "New events a second.")
     int rate = 1000;
+
+    @Option(names = "--untimed", description = FaultOptions.UNTIMED)
+    boolean untimed;
 
     @Option(names = "--port", description = "The first port, instead of free ones.")
     @Nullable
@@ -64,12 +66,12 @@ public final class UpgradeBenchmark implements Callable<Integer> {
             Scorecard scorecard = new Scorecard(trial);
             scorecard.printDisturbances();
             scorecard
-                    .figures(options, ruling, List.of())
+                    .figures(options, ruling)
                     .put("restarts", rollout.restarts())
                     .put("max_ack_wait_s", scorecard.longestWaitSeconds())
                     .print();
         }
-        if (!ruling.findings().counts().isEmpty()) {
+        if (!ruling.findings().passes(untimed)) {
             return 1;
         }
         Directories.deleteTree(work);

@@ -19,6 +19,9 @@ import picocli.CommandLine;
 class FaultsIT {
     static final Path ROOT = Path.of(System.getProperty("hushcount.root"));
 
+    /** This spares a fault that needs an unplanned day the leap over a whole one. */
+    private static final String BEFORE_PLANNING = "--test-clock=2026-03-05T22:20:00Z";
+
     @Test
     void thePromisesHoldThroughFaults() {
         assertThat(check("--faults=PAUSE_CONTROLLER,OLD_DISK")).isZero();
@@ -39,13 +42,27 @@ class FaultsIT {
     }
 
     @Test
+    void theyHoldBesideASlowNodeAndOneThatMissesAChangeOfTheLateness() {
+        assertThat(check(BEFORE_PLANNING, "--faults=CHANGED_LATENESS,SLOW_NODE"))
+                .isZero();
+    }
+
+    @Test
+    void theyHoldWhenTheLeaderLacksTheCatalogueAndAClockJumps() {
+        Prerequisite.require(Volume.isAvailable(), "the right to mount a file");
+        Prerequisite.requireProgram("faketime");
+
+        assertThat(check(BEFORE_PLANNING, "--faults=MISSING_CATALOGUE,CLOCK_JUMP"))
+                .isZero();
+    }
+
+    @Test
     void theyHoldAcrossCutSlowAndLossyLinks(@TempDir Path work) throws IOException, InterruptedException {
         assertThat(runInNamespaces(
                         work, List.of(ROOT.resolve("bench/network-faults").toString(), "120")))
                 .contains("isolate", "deafen", "mute", "lose-packets", "slow-link");
     }
 
-    /** Runs a script that must pass, and returns its output. */
     static String runInNamespaces(Path work, List<String> command) throws IOException, InterruptedException {
         Prerequisite.require(
                 new ProcessBuilder("sh", "-c", "unshare --net sh -c 'nft list tables && tc qdisc' >/dev/null 2>&1")
@@ -53,6 +70,11 @@ class FaultsIT {
                                 .waitFor()
                         == 0,
                 "root, iproute2 and nftables");
+        return run(work, command);
+    }
+
+    /** Runs a script that must pass, and returns its output. */
+    static String run(Path work, List<String> command) throws IOException, InterruptedException {
         Path log = work.resolve("log");
         ProcessBuilder script =
                 new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(log.toFile());
@@ -66,7 +88,7 @@ class FaultsIT {
 
     private static int check(String... options) {
         return new CommandLine(new FaultsBenchmark())
-                .execute(Stream.concat(Stream.of(options), Stream.of("--rate=200", "--patience=2m"))
+                .execute(Stream.concat(Stream.of(options), Stream.of("--rate=200", "--untimed", "--patience=2m"))
                         .toArray(String[]::new));
     }
 }

@@ -34,7 +34,11 @@ class OrdealsIT {
     private void assertPasses(String... options) throws IOException, InterruptedException {
         Prerequisite.require(Volume.isAvailable(), "the right to mount a file");
         List<String> command = new ArrayList<>(List.of(
-                ROOT.resolve("bench/ordeals").toString(), "--ordeal-length=10s", "--rate=200", "--patience=2m"));
+                ROOT.resolve("bench/ordeals").toString(),
+                "--ordeal-length=10s",
+                "--rate=200",
+                "--untimed",
+                "--patience=2m"));
         command.addAll(List.of(options));
         assertThat(FaultsIT.runInNamespaces(work, command)).contains("is mended");
     }

@@ -11,7 +11,7 @@ class UpgradeIT {
     /** Violations are printed to standard error. The waits depend on the machine, so only the benchmark's figures show them. */
     @Test
     void thePromisesHoldThroughAnUpgradeTheWayBackAndItsFinalizing() {
-        assertThat(new CommandLine(new UpgradeBenchmark()).execute("--rate=200"))
+        assertThat(new CommandLine(new UpgradeBenchmark()).execute("--rate=200", "--untimed"))
                 .isZero();
     }
 }

@@ -11,6 +11,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -19,6 +20,7 @@ public final class History {
     public static final int NO_MINUTE = -1;
     public static final int MINUTE_MILLIS = 60_000;
     public static final int DAY_MINUTES = 1440;
+    public static final String JAVA_CLIENT = "the Java client";
 
     /** An event on one of {@link Keys#CHOICES}. One that is not well formed is sent with empty fields. */
     public record Play(int id, int user, int key, long timeMillis, boolean wellFormed) {}
@@ -67,11 +69,15 @@ public final class History {
             return fromNanos <= other.toNanos && other.fromNanos <= toNanos;
         }
 
+        public double seconds() {
+            return (toNanos - fromNanos) / 1e9;
+        }
+
         /** By this machine's clock, to be held against a log of faults. */
         @Override
         public String toString() {
             Instant start = Instant.now().minusNanos(System.nanoTime() - fromNanos);
-            return "from %s for %.1f s".formatted(start.truncatedTo(ChronoUnit.MILLIS), (toNanos - fromNanos) / 1e9);
+            return "from %s for %.1f s".formatted(start.truncatedTo(ChronoUnit.MILLIS), seconds());
         }
     }
 
@@ -142,6 +148,9 @@ public final class History {
     /** Every disk was rolled back when no minute after this one had ended. */
     public record Rollback(int lastMinute, boolean statusExplains) {}
 
+    /** A fault by its name, from when it struck. */
+    public record Strike(String name, Span span) {}
+
     public final Queue<Exchange> exchanges = new ConcurrentLinkedQueue<>();
     public final Queue<Read> reads = new ConcurrentLinkedQueue<>();
 
@@ -167,6 +176,21 @@ public final class History {
     /** By day, for those whose plans state one. */
     public final Map<Integer, Double> knownKeyThresholds = new ConcurrentHashMap<>();
 
+    /** The main key and the rollups of each day whose plan was read. */
+    public final Map<Integer, List<Rules.Kind>> kindsByDay = new ConcurrentHashMap<>();
+
+    /** From when each batch of a bulk load was due until its last verdict. */
+    public final Queue<Span> bulkWaits = new ConcurrentLinkedQueue<>();
+
+    /** From each minute's end until the checker first heard of its release. */
+    public final Map<Integer, Span> releaseWaits = new ConcurrentHashMap<>();
+
+    /** Reads that failed on one node, and then on the others that were tried. */
+    public final Queue<Span> unmendedReads = new ConcurrentLinkedQueue<>();
+
+    /** The faults that may cost only seconds. */
+    public final Queue<Strike> mildFaults = new ConcurrentLinkedQueue<>();
+
     public final Queue<Totals> totals = new ConcurrentLinkedQueue<>();
 
     /** When some disk was emptied, put back, damaged or hung. Faults from outside are not among them. */
@@ -188,6 +212,19 @@ public final class History {
         NavigableMap<Long, Long> spans = running.get(process);
         Map.Entry<Long, Long> run = spans == null ? null : spans.floorEntry(span.fromNanos());
         return run != null && run.getValue() >= span.toNanos();
+    }
+
+    /** For each batch of a Java client. */
+    public Stream<Span> clientWaits() {
+        return Stream.concat(
+                bulkWaits.stream(),
+                exchanges.stream()
+                        .filter(exchange -> exchange.via().equals(JAVA_CLIENT))
+                        .map(Exchange::span));
+    }
+
+    public double lagSeconds(int minute) {
+        return releaseWaits.getOrDefault(minute, new Span(0, 0)).seconds();
     }
 
     public void saw(Collection<Row> seen, String via) {

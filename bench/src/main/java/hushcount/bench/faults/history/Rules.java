@@ -25,7 +25,7 @@ import tools.jackson.databind.JsonNode;
 public record Rules(
         int perHour,
         List<Double> overlaps,
-        long latenessMillis,
+        Lateness lateness,
         long earlinessMillis,
         boolean hidesUnlisted,
         boolean knownKeys,
@@ -33,6 +33,9 @@ public record Rules(
         List<Kind> kinds) {
     public static final int LEVELS = 12;
     public static final List<Double> SQUARED = Collections.nCopies(LEVELS, 1.0);
+
+    /** A Gaussian strays this far once in 10^15 times. */
+    public static final double MOST_STDDEVS = 8;
 
     private static final double NEGLIGIBLE_STDDEV = 0.05;
 
@@ -47,12 +50,18 @@ public record Rules(
             double mostStddev,
             long leastThreshold,
             long mostThreshold) {
-        /** Whether ids expire, and a filter may overstate a heavy listener's plays. */
+        /** Whether short fingerprints may overstate a heavy listener's plays. */
         public boolean hasLargeCaps() {
             return points > Caps.MOST_EXACT_POINTS;
         }
 
-        static Kind of(JsonNode key) {
+        public static List<Kind> allOf(JsonNode privacy) {
+            return Stream.concat(Stream.of(privacy), privacy.required("rollups").valueStream())
+                    .map(Kind::of)
+                    .toList();
+        }
+
+        private static Kind of(JsonNode key) {
             return new Kind(
                     texts(key.required("key")),
                     key.required("share").asDouble(),
@@ -75,10 +84,7 @@ public record Rules(
         }
         JsonNode caps = privacy.required("caps");
         JsonNode estimate = privacy.required("estimate");
-        List<Kind> kinds = Stream.concat(
-                        Stream.of(privacy), privacy.required("rollups").valueStream())
-                .map(Kind::of)
-                .toList();
+        List<Kind> kinds = Kind.allOf(privacy);
         Parameters parameters = new Parameters(
                 privacy.required("epsilon").asDouble(),
                 privacy.required("delta").asDouble(),
@@ -98,7 +104,7 @@ public record Rules(
                 parameters.caps().repeats() != Repeats.SQUARED
                         ? spaced(Calibration.of(parameters).levelShares())
                         : SQUARED,
-                privacy.required("lateness_seconds").asLong() * 1000,
+                new Lateness(privacy.required("lateness_seconds").asLong() * 1000),
                 privacy.required("earliness_seconds").asLong() * 1000,
                 parameters.lookups() == Lookups.LISTED,
                 privacy.required("known_keys").asBoolean(),
@@ -122,11 +128,6 @@ public record Rules(
     /** Whether the noise rounds to zero. */
     public boolean exact() {
         return kinds.stream().allMatch(kind -> kind.mostStddev() < NEGLIGIBLE_STDDEV);
-    }
-
-    /** The share of a listener's events that fit large caps which a filter may refuse. */
-    public double filterLoss() {
-        return overlaps.equals(SQUARED) ? 0.01 : 0.06;
     }
 
     public double overlap(int minute, int other) {

@@ -82,17 +82,18 @@ record Fate(Play play, List<Attempt> attempts) {
 
     /** In any later minute it would have been late. */
     int lastPossibleMinute(Rules rules) {
-        return History.minuteOf(play.timeMillis() + rules.latenessMillis());
+        return History.minuteOf(rules.lateness().lastChance(play.timeMillis()));
     }
 
     /** Its id is known until its day is past the lateness. */
     long rememberedUntil(Rules rules) {
         int midnight = (ownMinute() / History.DAY_MINUTES + 1) * History.DAY_MINUTES;
-        return History.startOf(midnight).toEpochMilli() + rules.latenessMillis();
+        return rules.lateness().lastChance(History.startOf(midnight).toEpochMilli());
     }
 
     boolean wasLateFromTheStart(Rules rules) {
-        return play.timeMillis() < attempts.getFirst().sent().clockAtLeast() - rules.latenessMillis();
+        return rules.lateness().lastChance(play.timeMillis())
+                < attempts.getFirst().sent().clockAtLeast();
     }
 
     @Override

@@ -22,6 +22,7 @@ public final class Findings {
 
     /** Claims about seconds, which a starved machine can miss through no fault of the product's. */
     enum Target {
+        SERVICE_IN_TIME,
         RETRY_IN_TIME,
         TOTALS_KEPT
     }
@@ -42,6 +43,11 @@ public final class Findings {
         if (misses.merge(missed, 1, Integer::sum) <= EXAMPLES_OF_EACH) {
             examples.add("MISSED " + missed + ": " + how);
         }
+    }
+
+    /** An untimed run is forgiven its missed targets. */
+    public boolean passes(boolean untimed) {
+        return counts.isEmpty() && (untimed || misses.isEmpty());
     }
 
     public Map<Target, Integer> misses() {

@@ -21,8 +21,12 @@ public final class Judge {
             int doubtfulEvents,
             int otherPayloads,
             int cappedWithRoom,
+            FingerprintLoss fingerprintLoss,
             WaitJudge.Waits waits,
             TotalsJudge.Comparisons totals) {}
+
+    /** How many of heavy listeners' events fitted large caps, and how many of those were refused. */
+    public record FingerprintLoss(int refused, int fitting) {}
 
     private Judge() {}
 
@@ -32,7 +36,7 @@ public final class Judge {
         history.stalls.forEach(stall -> findings.add(RECOVERY, stall));
         VerdictJudge verdicts = new VerdictJudge(rules, keys, findings);
         Fate.byUser(history.exchanges).forEach(verdicts::judgeListener);
-        verdicts.judgeFilters();
+        FingerprintLoss fingerprintLoss = verdicts.judgeFingerprints();
         new ReleaseJudge(history, rules, keys, verdicts, findings).judge();
         history.reads.forEach(read -> judgeOrder(read, findings));
         Rollback rollback = history.rollback;
@@ -50,6 +54,7 @@ public final class Judge {
                 verdicts.doubtful.events(),
                 verdicts.otherPayloads(),
                 verdicts.cappedWithRoom(),
+                fingerprintLoss,
                 WaitJudge.judge(history, findings),
                 new TotalsJudge(history, findings).judge());
     }

@@ -31,8 +31,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Judges the published rows against each other and against the counts that the verdicts allow. */
 final class ReleaseJudge {
-    /** A Gaussian strays this far once in 10^15 times. */
-    private static final double MOST_STDDEVS = 8;
 
     /** With this many keys, noise of under half or over twice the stated size is no accident. */
     private static final int KEYS_TO_JUDGE_NOISE = 200;
@@ -95,14 +93,16 @@ final class ReleaseJudge {
     }
 
     private void judgeRow(Row row) {
-        Kind kind = rules.kinds().get(keys.kindOf(row.key()));
+        Kind kind = history.kindsByDay
+                .getOrDefault(row.minute() / DAY_MINUTES, rules.kinds())
+                .get(keys.kindOf(row.key()));
         long least = certain.count(row.key(), row.minute());
         long most = mostCount(row.key(), row.minute());
         boolean shown = row.count() != Row.NONE;
         if (shown != (row.listed() || !rules.hidesUnlisted())) {
             findings.add(shown ? P5_BUDGET : DOCUMENTED_ANSWERS, "against the rule for look-ups: " + describe(row));
         }
-        double noise = rules.exact() ? 0 : MOST_STDDEVS * (shown ? row.stddev() : kind.mostStddev()) + 1;
+        double noise = rules.exact() ? 0 : Rules.MOST_STDDEVS * (shown ? row.stddev() : kind.mostStddev()) + 1;
         if (shown) {
             if (row.count() < least - noise || row.count() > most + noise) {
                 findings.add(

@@ -13,10 +13,8 @@ import java.util.Map;
 final class Spending {
     private static final double ROUNDING = 1e-6;
 
-    /** A listener with fewer events has no filter, whatever tallies add. */
+    /** A listener with fewer events has no short fingerprints, whatever tallies add. */
     private static final int ALWAYS_EXACT_EVENTS = 120;
-    /** What a filter may have added to one listener's spending. Over many listeners it is far less. */
-    private static final double FILTER_MARGIN = 1.05;
 
     /** Nobody is thinned before asking for this many points, and for this part of the day's. */
     private static final int UNPACED_POINTS = 40;
@@ -49,17 +47,12 @@ final class Spending {
     }
 
     boolean surelyHasRoomFor(int[] keys, int minute) {
-        return fits(mostPoints * (mayHaveFilter() ? FILTER_MARGIN : 1) + mostPrice(keys[kind]), keys[kind], minute);
+        return fits(mostPoints + mostPrice(keys[kind]), keys[kind], minute);
     }
 
-    /** On how many keys a filter may have refused an event that surely had room, with room for chance. */
-    double mostFilterErrors() {
-        return mayHaveFilter() ? rules.filterLoss() * events + 3 * Math.sqrt(rules.filterLoss() * events) : 0;
-    }
-
-    /** How many events there are, if a filter may have judged some, and otherwise 0. */
-    int filteredEvents() {
-        return mayHaveFilter() ? events : 0;
+    /** How many events there are, if short fingerprints may have judged some, and otherwise 0. */
+    int fingerprintedEvents() {
+        return mayHaveShortFingerprints() ? events : 0;
     }
 
     /** Whether pacing may have refused events that had room. Until its first refusal, what is asked for is spent. */
@@ -67,13 +60,13 @@ final class Spending {
         return caps().paced() && mostPoints >= UNPACED_POINTS && UNPACED_PART * mostPoints >= caps().points();
     }
 
-    private boolean mayHaveFilter() {
+    boolean mayHaveShortFingerprints() {
         return caps().hasLargeCaps() && events > ALWAYS_EXACT_EVENTS;
     }
 
     /** Whether all the events that were added on a key fit, in whatever order the day's events came. */
     boolean surelyHolds(int key) {
-        return !mayHaveFilter()
+        return !mayHaveShortFingerprints()
                 && !mayBeThinned()
                 && mostPoints <= caps().points()
                 && minutesOf(key).size() <= caps().perKey();

@@ -19,15 +19,20 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Judges the verdicts, one listener at a time, and works out which counts they allow. */
 final class VerdictJudge {
     private static final Set<Status> UNKNOWN_TO_THE_LEDGER = EnumSet.of(Status.COUNTED, Status.CAPPED, Status.EARLY);
 
     private static final int SUSPECTS = 3;
+
+    /** Of the events that fit large caps, the share that short fingerprints may refuse. */
+    private static final double FINGERPRINT_LOSS = 0.0003;
 
     private record Account(int day, int kind) {}
 
@@ -55,8 +60,8 @@ final class VerdictJudge {
     private final List<Counted> acknowledged = new ArrayList<>();
     private int otherPayloads;
     private int cappedWithRoom;
-    private int keptByFilters;
-    private int lostToFilters;
+    private int fingerprintedEvents;
+    private int lostToFingerprints;
 
     VerdictJudge(Rules rules, Keys keys, Findings findings) {
         this.keys = keys;
@@ -79,14 +84,6 @@ final class VerdictJudge {
         }
         fates.stream().filter(this::isInDoubt).forEach(this::allowFor);
         expectAcknowledged();
-        Set<Integer> overstatedKeys = new HashSet<>();
-        List<Spending> days = perhapsSpent.entrySet().stream()
-                .filter(account -> account.getKey().kind() == 0)
-                .map(Map.Entry::getValue)
-                .toList();
-        double mostFilterErrors =
-                days.stream().mapToDouble(Spending::mostFilterErrors).sum();
-        keptByFilters += days.stream().mapToInt(Spending::filteredEvents).sum();
         for (Fate fate : fates) {
             if (fate.attempts().stream().allMatch(attempt -> attempt.status() == Status.RETRY)) {
                 findings.add(RECOVERY, "never got a verdict: " + fate);
@@ -99,30 +96,43 @@ final class VerdictJudge {
                     .map(Attempt::status)
                     .collect(Collectors.toCollection(HashSet::new));
             cappedWithRoom += uncaused.contains(Status.CAPPED) ? 1 : 0;
-            if (uncaused.contains(Status.CAPPED) && mayBeThinned(fate)) {
+            if (uncaused.contains(Status.CAPPED) && (mayBeThinned(fate) || blameFingerprints(fate))) {
                 uncaused.remove(Status.CAPPED);
-            }
-            if (uncaused.contains(Status.CAPPED)) {
-                overstatedKeys.add(keys.of(fate.play())[0]);
-                if (overstatedKeys.size() <= mostFilterErrors) {
-                    lostToFilters++;
-                    uncaused.remove(Status.CAPPED);
-                }
             }
             if (!uncaused.isEmpty()) {
                 findings.add(REFUSALS_ARE_JUSTIFIED, "refused without cause: " + fate);
             }
         }
+        fingerprintedEvents += perhapsSpent.entrySet().stream()
+                .filter(account -> account.getKey().kind() == 0)
+                .mapToInt(account -> account.getValue().fingerprintedEvents())
+                .sum();
     }
 
-    /** After the last listener. One may be unlucky, but together they must lose no more than the documented share. */
-    void judgeFilters() {
-        int fitting = keptByFilters + lostToFilters;
-        if (lostToFilters > rules.filterLoss() * fitting) {
+    /** Tells whether short fingerprints may have refused an event that had room. It then takes that room, so no other is lost for it. */
+    private boolean blameFingerprints(Fate fate) {
+        OptionalInt judged = unexplainedCaps(fate)
+                .flatMapToInt(attempt -> oneMinuteInEachHour(fate, attempt))
+                .filter(minute -> on(perhapsSpent, minute).mayHaveShortFingerprints())
+                .findFirst();
+        judged.ifPresent(minute -> {
+            on(perhapsSpent, minute).add(keys.of(fate.play()), minute);
+            lostToFingerprints++;
+        });
+        return judged.isPresent();
+    }
+
+    /** After the last listener. Beyond the documented share, it allows only for chance: a pair of keys that is taken for one loses several events at once. */
+    Judge.FingerprintLoss judgeFingerprints() {
+        int eventsOfAPair = rules.kinds().getFirst().perKey();
+        double pairs = FINGERPRINT_LOSS * fingerprintedEvents / eventsOfAPair;
+        if (lostToFingerprints > eventsOfAPair * Math.max(1, pairs + 3 * Math.sqrt(pairs))) {
             findings.add(
                     REFUSALS_ARE_JUSTIFIED,
-                    "filters refused %d of heavy listeners' %d events that had room".formatted(lostToFilters, fitting));
+                    "%d of heavy listeners' %d events that had room were refused"
+                            .formatted(lostToFingerprints, fingerprintedEvents));
         }
+        return new Judge.FingerprintLoss(lostToFingerprints, fingerprintedEvents);
     }
 
     /** How many resends with another payload came back as duplicates. */
@@ -130,7 +140,7 @@ final class VerdictJudge {
         return otherPayloads;
     }
 
-    /** How many events were capped although they surely had room, as only pacing or a filter may do. */
+    /** How many events were capped although they surely had room, as only pacing or short fingerprints may do. */
     int cappedWithRoom() {
         return cappedWithRoom;
     }
@@ -259,7 +269,12 @@ final class VerdictJudge {
             case COUNTED, DUPLICATE, RETRY -> true;
             case COMMITTED -> play.wellFormed();
             case INVALID -> !play.wellFormed();
-            case LATE -> play.timeMillis() < attempt.answered().clockAtMost() - rules.latenessMillis();
+            case LATE ->
+                rules.lateness()
+                        .mayRefuse(
+                                play.timeMillis(),
+                                attempt.sent().clockAtLeast(),
+                                attempt.answered().clockAtMost());
             case EARLY -> play.timeMillis() > attempt.sent().clockAtLeast() + rules.earlinessMillis();
             case CAPPED ->
                 oneMinuteInEachHour(fate, attempt)
@@ -267,9 +282,13 @@ final class VerdictJudge {
         };
     }
 
-    private boolean mayBeThinned(Fate fate) {
+    private Stream<Attempt> unexplainedCaps(Fate fate) {
         return fate.attempts().stream()
-                .filter(attempt -> attempt.status() == Status.CAPPED && !isJustified(fate, attempt))
+                .filter(attempt -> attempt.status() == Status.CAPPED && !isJustified(fate, attempt));
+    }
+
+    private boolean mayBeThinned(Fate fate) {
+        return unexplainedCaps(fate)
                 .allMatch(attempt -> oneMinuteInEachHour(fate, attempt)
                         .anyMatch(minute -> on(perhapsSpent, minute).mayBeThinned()));
     }

@@ -2,16 +2,18 @@ package hushcount.bench.faults.judge;
 
 import static hushcount.bench.faults.judge.Findings.Promise.DOCUMENTED_ANSWERS;
 import static hushcount.bench.faults.judge.Findings.Target.RETRY_IN_TIME;
+import static hushcount.bench.faults.judge.Findings.Target.SERVICE_IN_TIME;
 
 import hushcount.bench.faults.history.History;
 import hushcount.bench.faults.history.History.Exchange;
 import hushcount.bench.faults.history.History.Result;
 import hushcount.bench.faults.history.History.Span;
 import hushcount.bench.faults.history.History.Status;
+import hushcount.bench.faults.history.History.Strike;
 import hushcount.bench.faults.load.Senders;
 import java.time.Duration;
 
-/** Judges how long producers waited. A wait counts only if probes show that whoever owed the answer ran all through it. */
+/** Judges how long clients waited. Outside a mild fault, a wait counts only if probes show that whoever owed the answer ran all through it. */
 public final class WaitJudge {
     private static final Duration RETRY_AFTER = Duration.ofSeconds(8);
 
@@ -24,12 +26,18 @@ public final class WaitJudge {
     private WaitJudge() {}
 
     static Waits judge(History history, Findings findings) {
+        for (Strike fault : history.mildFaults) {
+            Impact impact = Impact.of(history, fault.span());
+            if (!impact.isAsPromised()) {
+                findings.add(SERVICE_IN_TIME, "%s %s: %s".formatted(fault.name(), fault.span(), impact));
+            }
+        }
         int nearTheLimit = 0;
         Duration longest = Duration.ZERO;
         for (Exchange exchange : history.exchanges) {
             Span span = exchange.span();
             Duration wait = Duration.ofNanos(span.toNanos() - span.fromNanos());
-            boolean byClient = exchange.via().equals(Senders.JAVA_CLIENT);
+            boolean byClient = exchange.via().equals(History.JAVA_CLIENT);
             Duration limit = byClient ? Senders.PATIENCE : RETRY_AFTER;
             if (byClient && wait.compareTo(limit.minus(SLACK)) < 0 && hasRetry(exchange)) {
                 findings.add(DOCUMENTED_ANSWERS, "RETRY before the deadline: " + describe(exchange, wait));

@@ -27,10 +27,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
@@ -49,9 +47,6 @@ public final class Readers {
     private static final int LONGEST_TOP = 30;
     private static final int LONGEST_STREAM_MILLIS = 30_000;
 
-    /** A read of a published minute that failed on every node tried. */
-    public record Unmended(long fromNanos, long toNanos) {}
-
     public final ReleaseFeed streamed;
 
     private final Nodes nodes;
@@ -59,7 +54,6 @@ public final class Readers {
     private final Keys keys;
     private final int kinds;
     private final History history;
-    private final Queue<Unmended> unmended = new ConcurrentLinkedQueue<>();
     private final Map<String, Integer> answered = new ConcurrentHashMap<>();
 
     public Readers(Nodes nodes, Timekeeper time, Rules rules, Keys keys, History history) {
@@ -77,10 +71,6 @@ public final class Readers {
         chores.every(Duration.ofMillis(sparingly ? 1150 : 115), 80, this::readPublished);
         chores.every(Duration.ofMillis(250), 30, this::readAhead);
         chores.every(Duration.ofMillis(250), 1, () -> followStream(streamed, History.NO_MINUTE));
-    }
-
-    public List<Unmended> unmended() {
-        return List.copyOf(unmended);
     }
 
     /** How many questions of each sort got their rows. */
@@ -142,7 +132,7 @@ public final class Readers {
         Question question = anyQuestion(
                 random.nextBoolean() ? start.published() : random.nextInt(time.firstMinute(), start.published() + 1));
         if (nodes.shuffled().stream().limit(NODES_TRIED).noneMatch(node -> ask(node, question))) {
-            unmended.add(new Unmended(start.nanos(), System.nanoTime()));
+            history.unmendedReads.add(new History.Span(start.nanos(), System.nanoTime()));
         }
     }
 

@@ -29,7 +29,6 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** Sends the backlog over HTTP, through random nodes, through the Java client and through Kafka, and records every attempt. */
 public final class Senders implements AutoCloseable {
-    public static final String JAVA_CLIENT = "the Java client";
     public static final Duration PATIENCE = Duration.ofSeconds(12);
 
     private static final Duration PERIOD = Duration.ofMillis(100);
@@ -57,7 +56,7 @@ public final class Senders implements AutoCloseable {
     }
 
     public void start(Chores chores, Watch watch) {
-        chores.every(PERIOD, MOST_AT_ONCE, () -> send(JAVA_CLIENT, this::sendByClient));
+        chores.every(PERIOD, MOST_AT_ONCE, () -> send(History.JAVA_CLIENT, this::sendByClient));
         // Another period, so that the two take turns unevenly and each gets a share of the new events.
         chores.every(PERIOD.minusMillis(13), MOST_AT_ONCE, () -> {
             boolean anyWillDo = ThreadLocalRandom.current().nextDouble() >= WATCHED_SHARE;

@@ -4,6 +4,7 @@ import static hushcount.bench.faults.history.History.MINUTE_MILLIS;
 
 import hushcount.bench.faults.history.History;
 import hushcount.bench.faults.history.History.Moment;
+import hushcount.bench.faults.history.History.Span;
 import hushcount.server.identity.Role;
 import java.time.Duration;
 import java.time.Instant;
@@ -25,17 +26,18 @@ public final class Timekeeper {
     private static final int MOST_MINUTES_UNPUBLISHED = 4;
 
     private final Nodes nodes;
+    private final History history;
     private final boolean testClock;
     private final int firstMinute;
     private final AtomicLong requested;
     private final AtomicLong confirmed;
     private final AtomicInteger published;
     private final Map<Integer, Long> endedNanos = new ConcurrentHashMap<>();
-    private final Map<Integer, Long> readNanos = new ConcurrentHashMap<>();
     private volatile boolean held;
 
-    public Timekeeper(Nodes nodes, boolean testClock, long startMillis) {
+    public Timekeeper(Nodes nodes, History history, boolean testClock, long startMillis) {
         this.nodes = nodes;
+        this.history = history;
         this.testClock = testClock;
         this.firstMinute = History.minuteOf(startMillis);
         this.requested = new AtomicLong(startMillis);
@@ -99,27 +101,10 @@ public final class Timekeeper {
         long nanos = System.nanoTime();
         int before = published.getAndAccumulate(minute, Math::max);
         for (int each = Math.max(firstMinute, before + 1); each <= minute; each++) {
-            readNanos.put(each, nanos);
-            if (!testClock) {
-                long millisAgo = millis() - History.startOf(each + 1).toEpochMilli();
-                endedNanos.put(each, nanos - millisAgo * 1_000_000);
-            }
+            long millisAgo = millis() - History.startOf(each + 1).toEpochMilli();
+            long ended = testClock ? endedNanos.getOrDefault(each, nanos) : nanos - millisAgo * 1_000_000;
+            history.releaseWaits.put(each, new Span(ended, nanos));
         }
-    }
-
-    /** The longest wait for the release of a minute that ended between these times. */
-    public long worstLagNanos(long fromNanos, long toNanos) {
-        return endedNanos.entrySet().stream()
-                .filter(end -> end.getValue() >= fromNanos && end.getValue() <= toNanos)
-                .mapToLong(end -> lagNanos(end.getKey()))
-                .max()
-                .orElse(0);
-    }
-
-    /** From the end of a published minute until the checker first heard of its release. */
-    public long lagNanos(int minute) {
-        Long ended = endedNanos.get(minute);
-        return ended == null ? 0 : readNanos.getOrDefault(minute, ended) - ended;
     }
 
     /** Stops or resumes a test clock's own steps. */

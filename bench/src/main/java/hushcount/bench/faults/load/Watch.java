@@ -65,7 +65,7 @@ public final class Watch implements AutoCloseable {
     }
 
     public void start(Chores chores) {
-        chores.every(PROBE_PERIOD, 1, new Probe(Senders.JAVA_CLIENT, () -> true));
+        chores.every(PROBE_PERIOD, 1, new Probe(History.JAVA_CLIENT, () -> true));
         for (Watched node : watched) {
             chores.every(PROBE_PERIOD, 1, new Probe(node.source(), () -> answers(node)));
         }

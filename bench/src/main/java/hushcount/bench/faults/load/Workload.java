@@ -43,13 +43,14 @@ public final class Workload {
         if (kind < 15) {
             return heavy(id, now);
         } else if (kind < 17) {
-            return new Play(id, user, edgeKey, now - rules.latenessMillis() + nearEdge, true);
+            return new Play(id, user, edgeKey, now - rules.lateness().at(now) + nearEdge, true);
         } else if (kind < 19) {
             return new Play(id, user, edgeKey, now + rules.earlinessMillis() + nearEdge, true);
         } else if (kind < 20) {
             return new Play(id, user, key, now, false);
         } else if (kind < (spike ? 60 : 25)) {
-            return new Play(id, user, key, now - random.nextLong(rules.latenessMillis() / 3 + 1), true);
+            return new Play(
+                    id, user, key, now - random.nextLong(rules.lateness().at(now) / 3 + 1), true);
         }
         return new Play(id, user, key, now, true);
     }
@@ -67,7 +68,7 @@ public final class Workload {
      * is newer than the first, since it would rightly count again once the first is forgotten.
      */
     synchronized Play withOtherPayload(Play play) {
-        long time = play.timeMillis() - random.nextLong(2 * rules.latenessMillis() + 1);
+        long time = play.timeMillis() - random.nextLong(2 * rules.lateness().at(play.timeMillis()) + 1);
         return new Play(play.id(), play.user(), Keys.CHOICES - 1, time, true);
     }
 

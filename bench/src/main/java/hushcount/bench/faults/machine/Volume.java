@@ -6,16 +6,18 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import hushcount.cli.api.Failure;
 import hushcount.cli.local.LocalNode;
+import java.io.Closeable;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
+import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 
-/** An ext4 file system in a file, put in the place of a folder, that can hang, fail and lose power. It takes root. */
+/** An ext4 file system in a file, put in the place of a folder, that can fill, hang, fail and lose power. It takes root. */
 public final class Volume {
     private static final long SHUT_DOWN = 0x8004587DL;
     private static final int WITHOUT_FLUSHING = 2;
@@ -87,6 +89,15 @@ public final class Volume {
             user.kill();
             Disks.run("chattr", "-R", "-i", folder);
         }
+    }
+
+    /** Leaves only so much beyond a node's reserve, which is an eighth of this disk, until the result is closed. */
+    public Closeable leaveRoom(long bytes) throws IOException {
+        requireMounted();
+        FileStore disk = Files.getFileStore(folder);
+        Path filler = folder.resolve("filler");
+        Disks.run("fallocate", "--length", disk.getUsableSpace() - disk.getTotalSpace() / 8 - bytes, filler);
+        return () -> Files.delete(filler);
     }
 
     private void requireMounted() throws IOException {

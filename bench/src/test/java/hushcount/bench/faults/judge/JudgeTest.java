@@ -37,6 +37,7 @@ import hushcount.bench.faults.history.History.Selection;
 import hushcount.bench.faults.history.History.Status;
 import hushcount.bench.faults.history.History.Sum;
 import hushcount.bench.faults.history.Keys;
+import hushcount.bench.faults.history.Lateness;
 import hushcount.bench.faults.history.Rules;
 import hushcount.bench.faults.history.Rules.Kind;
 import hushcount.bench.faults.judge.Findings.Promise;
@@ -65,7 +66,7 @@ class JudgeTest {
     private static final Keys KEYS = new Keys(EXACT.kinds(), "run");
 
     private static Rules rules(List<Double> overlaps, Kind... kinds) {
-        return new Rules(5, overlaps, 600_000, 120_000, false, false, true, List.of(kinds));
+        return new Rules(5, overlaps, new Lateness(600_000), 120_000, false, false, true, List.of(kinds));
     }
 
     private static Row row(int minute, int key, long count, double stddev, boolean listed) {
@@ -225,7 +226,7 @@ class JudgeTest {
     void onlyAKeyThatCanBeKnownIsListedBelowTheFloor(
             int key, int minuteOfDay, int count, double statedStddevs, boolean allowed) {
         Kind kind = new Kind(KEY, 1, 6, 2, false, 1, 0, 30, 500, 500);
-        Rules rules = new Rules(5, Rules.SQUARED, 600_000, 120_000, false, true, true, List.of(kind));
+        Rules rules = new Rules(5, Rules.SQUARED, new Lateness(600_000), 120_000, false, true, true, List.of(kind));
         Story story = new Story();
         story.clock = History.minuteOf("2026-03-05T22:50:00Z");
         story.send(story.play(6, 0), COUNTED).send(story.play(7, 3), COUNTED);
@@ -245,6 +246,26 @@ class JudgeTest {
         story.send(withOtherPayload(FIRST, 5), LATE);
 
         assertThat(story.broken(EXACT)).isEqualTo(allowed ? Set.of() : Set.of(P2_EXACTLY_ONCE));
+    }
+
+    /** The lateness was 10 minutes until midnight, and it is now 00:02. */
+    @ParameterizedTest
+    @CsvSource({
+        "30, 20, COUNTED, true",
+        "30, 20, LATE, false",
+        "30, 31, LATE, true",
+        "30, 31, COUNTED, false",
+        "5, 6, LATE, true",
+        "5, 6, COUNTED, false"
+    })
+    void aChangedLatenessHoldsFromItsMidnight(int lateness, int age, Status verdict, boolean allowed) {
+        Rules rules = rules(Rules.SQUARED, EXACT_KEY);
+        rules.lateness().change(History.startOf(AFTER).toEpochMilli(), lateness * 60_000L);
+        Story story = new Story();
+        story.clock = AFTER + 2;
+        story.send(story.play(6, 4, -age), verdict);
+
+        assertThat(story.broken(rules).isEmpty()).isEqualTo(allowed);
     }
 
     @ParameterizedTest
@@ -338,7 +359,7 @@ class JudgeTest {
         Rules rules = new Rules(
                 Integer.MAX_VALUE,
                 Rules.SQUARED,
-                600_000,
+                new Lateness(600_000),
                 120_000,
                 false,
                 false,
@@ -351,20 +372,31 @@ class JudgeTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"false, 2, true", "false, 3, false", "true, 12, true", "true, 13, false"})
-    void filtersRefuseNoMoreThanTheirShareOfWhatHasRoom(boolean spaced, int capped, boolean allowed) {
+    @CsvSource({
+        "false, 1, 2, true",
+        "false, 1, 3, false",
+        "true, 1, 2, true",
+        "true, 1, 3, false",
+        "false, 500, 30, true",
+        "false, 500, 60, false"
+    })
+    void fingerprintsRefuseNoMoreThanTheirShareOfWhatHasRoom(
+            boolean spaced, int listeners, int capped, boolean allowed) {
         Rules rules = new Rules(
                 Integer.MAX_VALUE,
                 spaced ? Rules.spaced(Collections.nCopies(Rules.LEVELS, 1.0 / 12)) : Rules.SQUARED,
-                600_000,
+                new Lateness(600_000),
                 120_000,
                 false,
                 false,
                 true,
                 List.of(new Kind(KEY, 1, 2_000, 2, false, 1, 0, 0, 2, 2)));
-        Story story = new Story().pastMidnight().oneEach(7, 200);
+        Story story = new Story().pastMidnight();
+        for (int listener = 0; listener < listeners; listener++) {
+            story.oneEach(7 + listener, 200);
+        }
         for (int event = 0; event < capped; event++) {
-            story.send(story.play(7, 10 + event), CAPPED);
+            story.send(story.play(7 + event % listeners, 10 + event), CAPPED);
         }
 
         assertThat(story.broken(rules)).isEqualTo(allowed ? Set.of() : Set.of(REFUSALS_ARE_JUSTIFIED));

@@ -5,6 +5,7 @@ import static hushcount.bench.faults.history.History.Status.RETRY;
 import static hushcount.bench.faults.judge.Findings.Promise.DOCUMENTED_ANSWERS;
 import static hushcount.bench.faults.judge.Findings.Promise.VERDICT_TOTALS;
 import static hushcount.bench.faults.judge.Findings.Target.RETRY_IN_TIME;
+import static hushcount.bench.faults.judge.Findings.Target.SERVICE_IN_TIME;
 import static hushcount.bench.faults.judge.Findings.Target.TOTALS_KEPT;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,8 +16,8 @@ import hushcount.bench.faults.history.History.Play;
 import hushcount.bench.faults.history.History.Result;
 import hushcount.bench.faults.history.History.Span;
 import hushcount.bench.faults.history.History.Status;
+import hushcount.bench.faults.history.History.Strike;
 import hushcount.bench.faults.history.History.Totals;
-import hushcount.bench.faults.load.Senders;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -34,7 +35,7 @@ class WatchedNodeTest {
     WatchedNodeTest() {
         history.sawRunning(NODE, seconds(0, 30));
         history.sawRunning(NODE, seconds(40, 100));
-        history.sawRunning(Senders.JAVA_CLIENT, seconds(0, 100));
+        history.sawRunning(History.JAVA_CLIENT, seconds(0, 100));
     }
 
     @ParameterizedTest
@@ -45,17 +46,46 @@ class WatchedNodeTest {
         WaitJudge.judge(history, findings);
 
         assertThat(findings.misses().containsKey(RETRY_IN_TIME)).isEqualTo(missed);
+        assertThat(findings.passes(false)).isEqualTo(!missed);
     }
 
     @ParameterizedTest
     @CsvSource({"3, true, false", "12, false, false", "15, false, true"})
     void theClientSaysRetryAtItsDeadline(int wait, boolean tooSoon, boolean missed) {
-        send(Senders.JAVA_CLIENT, seconds(0, wait), RETRY);
+        send(History.JAVA_CLIENT, seconds(0, wait), RETRY);
 
         WaitJudge.judge(history, findings);
 
         assertThat(findings.counts().containsKey(DOCUMENTED_ANSWERS)).isEqualTo(tooSoon);
         assertThat(findings.misses().containsKey(RETRY_IN_TIME)).isEqualTo(missed);
+        assertThat(findings.passes(false)).isEqualTo(!missed && !tooSoon);
+    }
+
+    /** The batch was sent a second before the kill, and the minute ended a second after it. */
+    @ParameterizedTest
+    @CsvSource({"33, 36, 50, false", "34, 36, 50, true", "33, 37, 50, true", "33, 36, 35, true"})
+    void oneLostNodeCostsOnlySeconds(int acknowledged, int released, int failedRead, boolean missed) {
+        history.mildFaults.add(new Strike("KILL", seconds(30, 40)));
+        send(History.JAVA_CLIENT, seconds(29, acknowledged), COUNTED);
+        history.releaseWaits.put(0, seconds(31, released));
+        history.unmendedReads.add(seconds(failedRead, failedRead));
+
+        WaitJudge.judge(history, findings);
+
+        assertThat(findings.misses().containsKey(SERVICE_IN_TIME)).isEqualTo(missed);
+        assertThat(findings.passes(false)).isEqualTo(!missed);
+        assertThat(findings.passes(true)).isTrue();
+    }
+
+    @Test
+    void aMildFaultIsNotBlamedForAnothersWaits() {
+        history.mildFaults.add(new Strike("KILL", seconds(30, 40)));
+        send(History.JAVA_CLIENT, seconds(41, 50), COUNTED);
+        history.releaseWaits.put(0, seconds(41, 50));
+
+        WaitJudge.judge(history, findings);
+
+        assertThat(findings.passes(false)).isTrue();
     }
 
     @ParameterizedTest
@@ -66,6 +96,7 @@ class WatchedNodeTest {
         judgeAfterSilence(kept);
 
         assertThat(findings.misses().containsKey(TOTALS_KEPT)).isEqualTo(missed);
+        assertThat(findings.passes(false)).isEqualTo(!missed);
         assertThat(findings.counts()).isEmpty();
     }
 
