@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** {@code bench/planted/run} is too slow for every build, so this keeps its patches from going stale unnoticed. */
+/** {@link PlantedBugsIT} is too slow for every build, so this keeps its patches from going stale unnoticed. */
 class PlantedBugsTest {
     private static final Path ROOT = Path.of("..");
 

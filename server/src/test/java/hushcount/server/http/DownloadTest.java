@@ -21,6 +21,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import tools.jackson.databind.JsonNode;
 
 class DownloadTest extends WithStagedNode {
@@ -140,6 +141,7 @@ class DownloadTest extends WithStagedNode {
     }
 
     @Test
+    @Timeout(60)
     void theStreamResumesWithoutGapsAndEndsWhenItsTokenIsRevoked() throws Exception {
         Iterator<JsonNode> lines = node.client
                 .send(

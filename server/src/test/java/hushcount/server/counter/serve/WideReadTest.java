@@ -20,6 +20,7 @@ import hushcount.server.counter.query.KeyFilter;
 import hushcount.server.counter.query.OverloadException;
 import hushcount.server.counter.query.Page;
 import hushcount.server.counter.query.Row;
+import hushcount.server.counter.query.UnavailableException;
 import hushcount.server.identity.Genesis;
 import hushcount.server.identity.Genesis.HashKey;
 import hushcount.server.peer.Peers;
@@ -85,6 +86,7 @@ class WideReadTest implements Peers {
     private volatile List<List<Row>> shardRows = ROWS;
     private final CopyOnWriteArrayList<Long> ranks = new CopyOnWriteArrayList<>();
     private volatile boolean overloaded;
+    private volatile int lostShard = -1;
 
     @Test
     void aTopAndASearchAskEachShardOnceAndAllAtOnce() {
@@ -107,12 +109,7 @@ class WideReadTest implements Peers {
                         .toList())
                 .toList();
         CompletableFuture<List<Row>> top = reader.top(topology, day, 0, KeyFilter.all(0), 100);
-        Eventually.await("the top", () -> {
-            for (Runnable answer; (answer = waiting.poll()) != null; ) {
-                answer.run();
-            }
-            return top.isDone();
-        });
+        answerUntilDone(top);
 
         assertThat(top.join()).hasSize(100).last().extracting(Row::count).isEqualTo(KEYS - 100L);
         assertThat(questions).hasSize(2);
@@ -180,6 +177,24 @@ class WideReadTest implements Peers {
                 .hasCauseInstanceOf(OverloadException.class);
     }
 
+    @Test
+    void aTopFailsWholeIfNoCopyServesOneShard() {
+        lostShard = 7;
+        CompletableFuture<List<Row>> top = reader.top(topology, day, 0, KeyFilter.all(0), 3);
+        answerUntilDone(top);
+
+        assertThatThrownBy(top::join).hasCauseInstanceOf(UnavailableException.class);
+    }
+
+    private void answerUntilDone(CompletableFuture<?> read) {
+        Eventually.await("the read", () -> {
+            for (Runnable answer; (answer = waiting.poll()) != null; ) {
+                answer.run();
+            }
+            return read.isDone();
+        });
+    }
+
     private <T> T inOneRound(CompletableFuture<T> read) {
         assertThat(parts).hasValue(SHARDS);
         for (Runnable answer; (answer = waiting.poll()) != null; ) {
@@ -203,7 +218,8 @@ class WideReadTest implements Peers {
         return new CompletableFuture<byte[]>()
                 .completeAsync(
                         () -> ReadRequest.encodeAnswers(request.parts().stream()
-                                .map(part -> Optional.of(request.scan() ? scan(part) : lookUp(part)))
+                                .map(part -> Optional.of(request.scan() ? scan(part) : lookUp(part))
+                                        .filter(_ -> part.shard() != lostShard))
                                 .toList()),
                         request.parts().isEmpty() ? Runnable::run : waiting::add);
     }

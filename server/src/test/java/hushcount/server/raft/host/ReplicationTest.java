@@ -18,6 +18,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -51,6 +52,18 @@ public class ReplicationTest extends RaftContract {
             group.network.heal();
             group.assertNothingLost();
             assertThat(group.node(leader).machine().numbers()).doesNotContain(-7L);
+        }
+    }
+
+    /** Repeated, since a leader that has stepped down by then shows nothing. */
+    @RepeatedTest(3)
+    void aLeaderWhoseFollowersHaveStoppedAcknowledgesNothing() {
+        try (var group = new TestGroup(rig, "a", "b", "c").startAll()) {
+            group.assertNothingLost();
+
+            group.others(group.leader()).forEach(group::stop);
+
+            assertThat(group.tryWrite(SMALL)).isFalse();
         }
     }
 

@@ -70,6 +70,12 @@ class FloorRuleTest {
     }
 
     @Test
+    void aDiskFromAShrunkGroupGoesByTheNewestMembers() {
+        var answers = Map.of("a", follower(5, "ab"), "b", follower(7, "abc"));
+        assertThat(assess("a", answers, "abc")).isEqualTo(new Waiting("waiting to hear from c"));
+    }
+
+    @Test
     void aGroupIsBornOnlyWhenEveryMemberHasNeverRun() {
         var answers = new HashMap<>(Map.of("a", BLANK, "b", BLANK, "c", BLANK, "d", BLANK));
         assertThat(assess("a", answers, "abcde")).isEqualTo(new Waiting("waiting to hear from e"));

@@ -49,10 +49,7 @@ class FailedSyncTest {
     @Test
     void aRaftLogKeepsWhatItFound() {
         long last = OnDisk.run(0, disk -> {
-            Path root = disk.mount();
-            IntactMark mark = new IntactMark(root);
-            mark.set();
-            LogWriter writer = new LogFiles(root, mark).writer(1 << 20);
+            LogWriter writer = newRaftLog(disk);
             writer.write(LogSegment.outline(1, 0));
             writer.sync();
             // The first sync has padded the file to a block, and this disk drops only what lies beyond.
@@ -68,6 +65,27 @@ class FailedSyncTest {
             return recoverRaftLog(disk);
         });
         assertThat(last).isEqualTo(200);
+    }
+
+    @Test
+    void aRaftLogKeepsWhatItHasSynced() {
+        long last = OnDisk.run(0, disk -> {
+            LogWriter writer = newRaftLog(disk);
+            for (int index = 0; index <= 1000; index++) {
+                writer.write(LogSegment.outline(1, index));
+                writer.sync();
+            }
+            disk.losePower();
+            return recoverRaftLog(disk);
+        });
+        assertThat(last).isEqualTo(1000);
+    }
+
+    private static LogWriter newRaftLog(Disk disk) throws IOException {
+        Path root = disk.mount();
+        IntactMark mark = new IntactMark(root);
+        mark.set();
+        return new LogFiles(root, mark).writer(1 << 20);
     }
 
     private static Path dayLogOn(Disk disk) {
