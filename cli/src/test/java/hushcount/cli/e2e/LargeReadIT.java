@@ -5,23 +5,15 @@ import static java.time.Duration.ofMinutes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.cli.api.Api;
-import hushcount.cli.api.Deadline;
 import hushcount.cli.local.LocalCluster;
 import hushcount.cli.local.LocalNode;
 import hushcount.fixtures.Lengthy;
-import hushcount.formats.Json;
 import hushcount.server.identity.Role;
 import hushcount.server.settings.SettingsToml;
 import java.io.IOException;
 import java.io.Writer;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpRequest.BodyPublishers;
-import java.net.http.HttpResponse;
-import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
@@ -147,24 +139,8 @@ class LargeReadIT {
         assertThat(analyst.read("/v1/counts?label=L&region=US").status()).isEqualTo(413);
     }
 
-    /** Without the commands' limit of two minutes for an answer, which a slow machine would pass. */
     private static JsonNode sum(Map<String, ?> body) {
-        HttpRequest request = HttpRequest.newBuilder(cluster.urls().getFirst().resolve("/v1/counts"))
-                .header("Authorization", "Bearer " + cluster.token(Role.ANALYST))
-                .POST(BodyPublishers.ofByteArray(Json.write(body)))
-                .build();
-        try (HttpClient http =
-                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
-            Deadline admitted = Deadline.after(Duration.ofSeconds(15));
-            HttpResponse<String> answer =
-                    http.sendAsync(request, BodyHandlers.ofString()).join();
-            while (List.of(429, 503).contains(answer.statusCode()) && !admitted.passed()) {
-                Deadline.sleep(Duration.ofSeconds(1));
-                answer = http.sendAsync(request, BodyHandlers.ofString()).join();
-            }
-            assertThat(answer.statusCode()).as(answer::body).isEqualTo(200);
-            return Json.MAPPER.readTree(answer.body()).required("sum");
-        }
+        return analyst.query("/v1/counts", body).require().required("sum");
     }
 
     private static List<Map<String, String>> keys(int count, IntFunction<String> track, IntFunction<String> region) {

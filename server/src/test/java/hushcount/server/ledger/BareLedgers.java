@@ -211,19 +211,28 @@ final class BareLedgers extends StagedViews implements AutoCloseable {
         return Ingest.decodeAnswer(on(id).ingest(request).join()).getFirst();
     }
 
+    /** With the try number that the node asks for. */
+    Ingest.Outcome offerAsAsked(String id, int shard, Event... events) {
+        Ingest.Outcome first = offer(id, shard, events);
+        return first instanceof Ingest.Fenced fenced ? offer(id, shard, new Stamp(0, fenced.floor()), events) : first;
+    }
+
+    String leaderOf(int shard) {
+        return Eventually.obtain(
+                "a leader",
+                () -> nodes.keySet().stream()
+                        .filter(id -> offer(id, shard) instanceof Ingest.Judged)
+                        .findFirst());
+    }
+
     Verdicts send(int shard, Event... events) {
         return Eventually.obtain("a leader", () -> trySend(shard, events));
     }
 
-    /** Offers the events to each node in turn until one judges them, with the try number that it asks for. */
+    /** Offers the events to each node in turn until one judges them. */
     Optional<Verdicts> trySend(int shard, Event... events) {
         return Stream.of(nodes.keySet().toArray(String[]::new))
-                .map(id -> {
-                    Ingest.Outcome first = offer(id, shard, events);
-                    return first instanceof Ingest.Fenced fenced
-                            ? offer(id, shard, new Stamp(0, fenced.floor()), events)
-                            : first;
-                })
+                .map(id -> offerAsAsked(id, shard, events))
                 .filter(Ingest.Judged.class::isInstance)
                 .map(outcome -> ((Ingest.Judged) outcome).verdicts())
                 .findFirst();

@@ -173,12 +173,11 @@ class LedgerServiceTest {
             ledgers.setClock(horizon);
             until(() -> !isReadable(event) && onDisk(track));
 
-            ledgers.set(new Progress(null, horizon + 1, horizon, Minutes.startMillis(horizon + 1), 0));
-            until(() -> ledgers.copy("a", 1).orElseThrow().sealedMinute() == horizon);
+            ledgers.set(new Progress(null, horizon, horizon - 1, Minutes.startMillis(horizon), 0));
             ledgers.retainFrom(DAY + 1);
             until(() -> pull(ledgers.on("a"), START).join() == DeltaFeed.DeadEnd.TRIMMED);
-            // The erasure's snapshot may have come late and hold the last entry. The next can then be a seal later.
-            ledgers.setClock(horizon + 2);
+            // No second snapshot can be taken at one entry, so it takes one seal.
+            ledgers.set(new Progress(null, horizon + 1, horizon, Minutes.startMillis(horizon + 1), 0));
             until(() -> !onDisk(track));
         }
     }
@@ -314,11 +313,7 @@ class LedgerServiceTest {
             Event[] events = {
                 new Event(user, 1, T0, "x"), new Event(user, 2, T0 + Minutes.MILLIS, "x"), new Event(user, 3, T0, "x")
             };
-            // If the lead moves meanwhile, they are sent twice. The rows below show that two counted.
-            Verdicts first = ledgers.send(1, events);
-            assertThat(first.count(Verdict.COUNTED) + first.count(Verdict.DUPLICATE))
-                    .as("acknowledged; the first is %s", first.verdict(0))
-                    .isEqualTo(2);
+            assertCountsAsNew(ledgers, events, 2);
 
             Placement three = Placement.on(THREE);
             ledgers.place(new LedgerShard(1, HashRange.ALL, three, 0, 2, null));
@@ -568,6 +563,17 @@ class LedgerServiceTest {
                 0,
                 0,
                 new LedgerShard.Rescue(survivor, serial, published, NOON + 1));
+    }
+
+    /** Duplicates are allowed only after the leader has left the same events without a verdict. */
+    private static void assertCountsAsNew(BareLedgers ledgers, Event[] events, int counted) {
+        if (ledgers.offerAsAsked(ledgers.leaderOf(1), 1, events) instanceof Ingest.Judged first) {
+            assertThat(first.verdicts().count(Verdict.COUNTED)).isEqualTo(counted);
+        } else {
+            Verdicts again = ledgers.send(1, events);
+            assertThat(again.count(Verdict.COUNTED) + again.count(Verdict.DUPLICATE))
+                    .isEqualTo(counted);
+        }
     }
 
     private static void assertRemembers(BareLedgers ledgers, Event[] events) {

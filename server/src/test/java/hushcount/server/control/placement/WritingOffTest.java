@@ -75,7 +75,9 @@ class WritingOffTest {
         AdminRequest second = new AdminRequest.DeclareLost(shard.id(), members.getFirst());
         cluster.down.clear();
         pass(1);
-        assertThatThrownBy(() -> give(second)).isInstanceOf(Refusal.class);
+        assertThatThrownBy(() -> give(second))
+                .isInstanceOf(Refusal.class)
+                .hasMessageContaining("has a leader, so it is not lost");
 
         cluster.disproven.add(members.get(2));
         pass(1);

@@ -1,7 +1,7 @@
 package hushcount.server.ledger.protocol;
 
 import static hushcount.server.ledger.Fixtures.FIELDS;
-import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 
 import hushcount.server.ledger.Fixtures.Event;
 import hushcount.wire.ByteReader;
@@ -10,10 +10,11 @@ import hushcount.wire.Stamp;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
-import org.jspecify.annotations.Nullable;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -41,7 +42,8 @@ class PlantedBugsTest {
                 super.proposed(from, position, bytes);
             }
         };
-        assertThat(firstComplaint(bug)).isNotNull();
+        // The time by which it called events late is lost with the entry.
+        assertCaught(bug, "the logged time");
     }
 
     /** Rule 2. The log numbers an epoch's entries itself, so it closes over a lost one. */
@@ -60,7 +62,7 @@ class PlantedBugsTest {
                 return new JudgedEntry(position, entry.advance(), entry.stamps(), entry.days()).encode();
             }
         };
-        assertThat(firstComplaint(bug)).isNotNull();
+        assertCaught(bug, untrue("COUNTED"));
     }
 
     /** Rule 3. The leader believes that all it has judged is committed, and so keeps its slots. */
@@ -84,14 +86,14 @@ class PlantedBugsTest {
                 super.tellOfLoss(proposer, position);
             }
         };
-        assertThat(firstComplaint(bug)).isNotNull();
+        assertCaught(bug, untrue("CAPPED|DUPLICATE"));
     }
 
     /** Rule 4. Try numbers stay in the leader's memory. */
     @Test
     void tryNumbersOutsideTheSequence() throws IOException {
         Planted bug = logging(entry -> new JudgedEntry(entry.position(), entry.advance(), List.of(), entry.days()));
-        assertThat(firstComplaint(bug)).contains("a try was judged after a higher one was answered");
+        assertCaught(bug, "a try was judged after a higher one was answered");
     }
 
     /** Rule 5. Each entry's first row is written twice, so an event would count that no cap has paid for. */
@@ -105,7 +107,7 @@ class PlantedBugsTest {
                         .map(part ->
                                 new JudgedEntry.DayPart(part.day(), withFirstRowTwice(part.rows()), part.effects()))
                         .toList()));
-        assertThat(firstComplaint(bug)).contains("a row is not that of the event that was charged");
+        assertCaught(bug, "a row is not that of the event that was charged");
     }
 
     /** Rule 6. Listeners are told apart by 64 bits alone, so two of them share their caps. */
@@ -122,7 +124,7 @@ class PlantedBugsTest {
                 return writer.finish(stamp);
             }
         };
-        assertThat(firstComplaint(bug)).isNotNull();
+        assertCaught(bug, untrue("CAPPED"));
     }
 
     private static Planted logging(UnaryOperator<JudgedEntry> change) {
@@ -156,16 +158,26 @@ class PlantedBugsTest {
         return field;
     }
 
-    /** Runs the seeds that {@link JudgingTest} passes without the bug. */
-    private @Nullable String firstComplaint(Planted bug) throws IOException {
+    /** The complaint that a producer got one of these verdicts, and the log does not bear it out. */
+    private static String untrue(String verdicts) {
+        return "was told Ruling\\[verdict=(" + verdicts + ").*, which is not so";
+    }
+
+    /** Runs the seeds that {@link JudgingTest} passes without the bug, until one has a complaint of that pattern. */
+    private void assertCaught(Planted bug, String complaint) throws IOException {
+        List<String> others = new ArrayList<>();
         for (int seed = 0; seed < MOST_SEEDS; seed++) {
             try (JudgingSimulation simulation = bug.start(directory.resolve("seed-" + seed), seed)) {
                 simulation.run(2_000, seed % 2 == 0 ? 25 : 100);
                 simulation.finish();
             } catch (AssertionError | MismatchException e) {
-                return "seed " + seed + ": " + Objects.requireNonNull(e.getMessage());
+                String message = Objects.requireNonNull(e.getMessage());
+                if (Pattern.compile(complaint).matcher(message).find()) {
+                    return;
+                }
+                others.add("seed " + seed + ": " + message);
             }
         }
-        return null;
+        fail("no seed complained of '%s', but of %s", complaint, others);
     }
 }

@@ -91,7 +91,11 @@ class FoldTest {
         group.stopAll();
         Set<String> apart = Set.of(leader, laggard);
         group.network.cut((from, to) -> apart.contains(from) && apart.contains(to));
-        group.startAll().write(1, SMALL);
+        group.startAll();
+        Eventually.await(
+                "a write beside one cut link",
+                TestGroup.TUNING.electionTimeout().multipliedBy(60),
+                () -> group.tryWrite(SMALL));
         group.network.heal();
         group.assertNothingLost();
     }
