@@ -19,7 +19,7 @@ A test was matched to a promise by the manual or by its methods' names, and was 
 | No listener passes the caps, through any number of shards, producers and failovers. | Record, Runs, `ExactCountsIT` |
 | A release whose budget is in doubt is withheld. | Record, Runs, `WithholdingIT` |
 | Recovery draws no new noise for what was published, and noise needs no state for each key. | Record, Runs, `NoisyClusterIT`. **Unchecked** at 300 million keys. |
-| Late events and a threefold spike do not hold up a minute. | Record, `OverloadIT`. The delay is measured, and no test limits it. |
+| Late events and a threefold spike do not hold up a minute. | Record, `OverloadIT`. A timed run of the checker limits the delay. |
 | Live counts hide whether any one listener took part, within a daily budget, with tree noise and private choice of keys. | [The proof](../docs/internals/privacy-proof.md), [the audit](../docs/internals/privacy-audit.md), `AuditTest` |
 | Some 300 million keys get 1,440 counts a day, on many machines. | **Unchecked** at that size. [Results](../docs/results.md) has the largest runs. |
 
@@ -30,8 +30,8 @@ A test was matched to a promise by the manual or by its methods' names, and was 
 | Each event gets one verdict, in order. A bad event spoils no other, and a refused request counts nothing. | Record, `IngestTest` |
 | A resend is a duplicate of the same minute until the day's end plus the lateness, and the first payload stands. | Record, Runs |
 | A refusal has a cause, and is final for its request. Under self-set caps it lasts the day, unless it came ahead of its minute and the caps then rose. | Record, Runs, `LateTryTest` |
-| Short fingerprints only overstate, and refuse at most about 0.03% of what fits. | Runs, `SlotModelTest`. The record allows 1%. |
-| `retry` comes within 8 s, and a stuck shard holds up no other. | `DispatcherTest`. The record reports a miss without failing. |
+| Short fingerprints only overstate, and refuse at most about 0.03% of what fits. | Record, Runs, `SlotModelTest` |
+| `retry` comes within 8 s, and a stuck shard holds up no other. | `DispatcherTest`, and a timed run of the checker |
 | The Java client retries until there is a verdict, keeps within its memory, and runs on Java 17. | Record, Runs, `HushcountClientTest`, `JavaExampleIT` |
 | Producers of earlier releases need no upgrade. | Runs, with 3.0.0's client and examples. **Unchecked** by any test that runs an old client. |
 | Files as people save them give the same events as clean ones, or a named refusal. | `EventReaderTest`, `MisleadingInputTest` |
@@ -80,7 +80,7 @@ A test was matched to a promise by the manual or by its methods' names, and was 
 | Exact charges, rises and prices keep each listener's norm within the points. | Runs, `CapRuleTest`, `RiseTest`, `PricesTest` |
 | New settings wait for an unfrozen day, and a rise of the caps changes no earlier value. | Runs, `CalendarTest`, `RisingCapsIT` |
 | One listener never changes another's verdict, short of overload. | `SlotModelTest`, `JudgingTest` |
-| Copies audit their leader, and halt the cluster if it overcounts. | `FaultyLeaderTest`. **Unchecked** on real processes. |
+| Copies audit their leader, and halt the cluster if it overcounts. | `FaultyLeaderTest`, and the planted `judge-forgets-spending` |
 | Listing, known keys, prices and next day's caps read only published values, but for the floor. | `ListingTest`, `KnownKeyListingTest`, `PublishedOnlyTest` |
 | A rollback that can be seen halts the cluster. One that cannot gets fresh noise. | Record, Runs, `SnapshotIT`, `SaltGuardTest`, `ObjectStoreIT`. **Unchecked** on real ZFS and LVM. |
 | A cluster that starts from copies of its first folders spends no budget unasked. | `FoundingTest`, `TotalLossIT` |
@@ -103,7 +103,7 @@ A test was matched to a promise by the manual or by its methods' names, and was 
 | Promise | Checked by |
 |---|---|
 | A node that is killed, paused or cut off costs time and needs no operator. | Record, Runs, `DeadPeerIT` |
-| That time is a few seconds. | Measured only. The record reports a miss without failing. |
+| That time is a few seconds. | A timed run of the checker |
 | Lasting defects of one disk or link stop neither verdicts nor releases. | `OrdealsIT` |
 | A full disk or full memory gives `retry`, and heals. | `FullDiskIT`, `FullNodesTest`, `HeapShrinkingIT`. **Unchecked:** no test runs a node against the kernel's limit on its memory. |
 | Leads go where their listeners fit. Where they fit nowhere, verdicts wait and stay right. | Runs, `LeadsWithinMemoryTest`, `LeadPlannerTest` |

@@ -114,4 +114,4 @@ With the fix, seeds 0 to 99,999 passed. The fault had shown in one seed of the 2
 At 99d32dbf, 70 seeds ran 82% of 15,120 lines. The server has doubled since, and they run 69%. At 496ae996, 600 ordinary seeds, 180 ordeals and 40 seeds with cells, each from seed 1000 on, found no violation.
 
 `rollup-loses-rows` is no longer caught. It plants its bug in `Outflow.add`, while `Outflow.addAll` takes the open minute's rows past that line, so 200 seeds have the same trace with it and without.
-The patch has yet to be moved there. A test checks only that each patch applies, which is how this went unseen.
+A test checked only that each patch applies, which is how this went unseen. [T270](bugs/T270.md) mended both.
