@@ -268,6 +268,7 @@ public record Administration(
         if (!old.draining().contains(node) || nodeReports.up(node)) {
             throw new Refusal(409, "Only a node that is down and being drained can be given up.");
         }
+        nodeReports.requireKnown(node);
         ControllerState without = state.with(old.withRemoved(plus(old.removed(), node)));
         return new Decision(
                 new GivenUpShards(without, nodeReports).accept(shard -> shard.heldBy(node)), "give-up " + node, answer);
@@ -298,6 +299,7 @@ public record Administration(
         if (state.progress().halted()) {
             throw new Refusal(409, "The cluster is halted, and no ledger can mend that. Abandon the day.");
         }
+        nodeReports.requireKnown(survivor);
         int nextMinute = state.progress().firstUnagreedMinute();
         // The copies that an earlier order has stopped are in no report, so only the examiner finds them.
         boolean unproven = shard.awaitsProof(nextMinute);

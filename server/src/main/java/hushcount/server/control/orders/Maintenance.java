@@ -44,6 +44,7 @@ public record Maintenance(ControllerState state, NodeReports nodeReports) {
             List<String> missing = placement.holders().stream().filter(away).toList();
             if (2 * missing.size() >= placement.members().size()
                     && missing.stream().anyMatch(node -> nodes.contains(node) && !marks().containsKey(node))) {
+                missing.forEach(nodeReports::requireKnown);
                 throw new Refusal(
                         409,
                         "Without " + String.join(", ", missing) + ", " + group

@@ -6,6 +6,7 @@ import hushcount.server.admin.LedgerTrouble;
 import hushcount.server.admin.NodeReport;
 import hushcount.server.admin.NodeReport.CounterCopy;
 import hushcount.server.admin.NodeReport.LedgerCopy;
+import hushcount.server.admin.Refusal;
 import hushcount.server.view.LedgerShard;
 import hushcount.server.view.Placement;
 import hushcount.server.view.Roster;
@@ -174,6 +175,13 @@ public final class NodeReports {
     /** Whether a node is not up, although it has had the time to report to this leader. */
     public boolean isSilent(String node) {
         return silence.isSilent(node);
+    }
+
+    /** Throws {@link Refusal} unless it is known whether the node is up. A new leader has heard from none. */
+    public void requireKnown(String node) {
+        if (!up(node) && !isSilent(node)) {
+            throw new Refusal(503, "The controller's leader has not heard from " + node + " yet. Ask again.");
+        }
     }
 
     /** Whether the operator has said that the node may be stopped, and will be back. */

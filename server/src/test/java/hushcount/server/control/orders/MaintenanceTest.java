@@ -8,11 +8,13 @@ import hushcount.server.admin.AdminRequest;
 import hushcount.server.admin.Impairment;
 import hushcount.server.admin.Refusal;
 import hushcount.server.control.PaperCluster;
+import hushcount.server.control.reports.NodeReports;
 import hushcount.server.control.status.Diagnosis;
 import hushcount.server.view.LedgerShard;
 import hushcount.server.view.Placement;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 class MaintenanceTest {
@@ -110,6 +112,22 @@ class MaintenanceTest {
         reportAnew();
         assertThat(maintenance().describe().waitingFor())
                 .contains("n2 " + Impairment.BEHIND_LEADER.words, "n3 " + Impairment.BEHIND_LEADER.words);
+    }
+
+    @Test
+    void aLeaderThatHasHeardNobodyYetTakesNoNodeForDown() {
+        cluster.order(new AdminRequest.Drain("n6"));
+        NodeReports none = new NodeReports();
+        none.advance(0, cluster.state.topology().roster());
+        Administration newLeader = new Administration(
+                cluster.state, none, PaperCluster.START.toEpochMilli(), false, (_, _) -> Optional.empty());
+
+        assertThat(List.of(
+                        new AdminRequest.BeginMaintenance(List.of("n1"), HOUR),
+                        new AdminRequest.DeclareLost(1, "n1"),
+                        new AdminRequest.GiveUp("n6")))
+                .allSatisfy(order ->
+                        assertThatThrownBy(() -> newLeader.decide(order)).hasMessageContaining("Ask again"));
     }
 
     /** The first report after an order may have been made before it. */
