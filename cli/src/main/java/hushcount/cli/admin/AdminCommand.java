@@ -101,7 +101,7 @@ public final class AdminCommand {
                     List<String> nodes,
             @Mixin SecretChange change)
             throws IOException {
-        new Membership(connection).revoke(nodes, change);
+        revokeForGood(() -> new Membership(connection).revoke(nodes, change));
     }
 
     @Command(
@@ -115,7 +115,7 @@ public final class AdminCommand {
                             description = "Finish a change that was interrupted, with the secret that it wrote.")
                     boolean resumes)
             throws IOException {
-        new Membership(connection).changeSecret(change, resumes);
+        revokeForGood(() -> new Membership(connection).changeSecret(change, resumes));
     }
 
     @Command(
@@ -425,6 +425,10 @@ public final class AdminCommand {
             throws IOException {
         request(new AdminRequest.SetClock(now));
         System.out.println("The clock shows " + now + ".");
+    }
+
+    void revokeForGood(Parts.Work revocation) throws IOException {
+        new StoreTakeover(connection.api(Role.OPERATOR)).requireBackupOf(revocation);
     }
 
     JsonNode request(AdminRequest request) throws IOException {

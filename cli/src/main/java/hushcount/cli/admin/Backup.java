@@ -31,7 +31,7 @@ import java.util.zip.CheckedOutputStream;
 record Backup(BackupPlace place, BackupFolder backups, Api api) {
     private static final String DRAFT = ".partial";
 
-    private interface Content {
+    interface Content {
         void writeTo(OutputStream out) throws IOException;
     }
 
@@ -46,7 +46,7 @@ record Backup(BackupPlace place, BackupFolder backups, Api api) {
             if (controller == null) {
                 parts.fail("The controller's file", "the cluster is halted, so its settings and tokens may be old");
             } else {
-                parts.attempt(controller, () -> replace(controller, DayBackups.CONTROLLER_SUFFIX));
+                parts.attempt(controller, () -> replaceController(controller));
             }
             String catalogue = contents.catalogue();
             if (catalogue != null) {
@@ -65,7 +65,8 @@ record Backup(BackupPlace place, BackupFolder backups, Api api) {
 
     private void replaceCatalogue(String file, DayBackups.Contents contents) throws IOException {
         Optional<EditionNote> note = BackupFolder.noteOf(file, api);
-        replace(file, DayBackups.CATALOGUE_SUFFIX);
+        fetch(pathOf(file, DayBackups.CATALOGUE_SUFFIX));
+        place.checkIn();
         if (note.isPresent()) {
             Set<LocalDate> days = new HashSet<>(place.days());
             days.addAll(contents.days());
@@ -75,12 +76,16 @@ record Backup(BackupPlace place, BackupFolder backups, Api api) {
         }
     }
 
-    private void replace(String file, String suffix) throws IOException {
+    private void replaceController(String name) throws IOException {
+        Path file = pathOf(name, DayBackups.CONTROLLER_SUFFIX);
+        new ControllerFileKeeper(file, place, api).replaceBy(() -> fetch(file));
+    }
+
+    private Path pathOf(String file, String suffix) {
         if (!file.matches("[-T\\d]+\\" + suffix)) {
             throw new Failure("that is not the name of a backup's file");
         }
-        fetch(backups.root().resolve(file));
-        place.checkIn();
+        return backups.root().resolve(file);
     }
 
     /** Returns whether the day lacked anything. */
@@ -166,7 +171,7 @@ record Backup(BackupPlace place, BackupFolder backups, Api api) {
     }
 
     /** The file appears whole or not at all. */
-    private static Checksum write(Path to, Content content) throws IOException {
+    static Checksum write(Path to, Content content) throws IOException {
         Path draft = draftOf(to);
         CRC32C checksum = new CRC32C();
         try {

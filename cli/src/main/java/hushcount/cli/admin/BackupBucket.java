@@ -58,7 +58,7 @@ final class BackupBucket implements BackupPlace {
             download(DayBackups.LABEL);
         }
         for (String name : sizes.keySet()) {
-            if (name.endsWith(DayBackups.CONTROLLER_SUFFIX)) {
+            if (name.contains(DayBackups.CONTROLLER_SUFFIX)) {
                 download(name);
             }
         }

@@ -143,9 +143,11 @@ record BackupFolder(Path root, String name) implements BackupPlace {
                 .toList());
     }
 
-    /** Those beside the days, the newest first. */
-    List<Path> files(String suffix) throws IOException {
-        return names().filter(name -> name.matches("\\d.*") && name.endsWith(suffix))
+    /** The newest first. */
+    List<Path> controllerFiles() throws IOException {
+        return names().filter(name -> name.matches("\\d.*")
+                        && (name.endsWith(DayBackups.CONTROLLER_SUFFIX)
+                                || name.endsWith(ControllerFileKeeper.KEPT_SUFFIX)))
                 .map(root::resolve)
                 .toList()
                 .reversed();

@@ -20,6 +20,9 @@ import java.util.stream.Collectors;
 
 /** Restores the days that a cluster has stored by itself. It sends only their plans, and waits until the nodes have fetched the rest. */
 record CheckpointRestore(BackupPlace place, Uploads uploads, Parts parts) {
+    private static final String NOT_THEIR_STORE =
+            "the nodes fetch it themselves, and their settings do not name this store. Apply settings with it as store.url, and restore again.";
+
     /** Takes the newest day first. Returns the days for which a backup by hand in the same place is of no use. */
     Set<LocalDate> run(List<LocalDate> chosen, List<String> histories) throws IOException {
         NavigableMap<LocalDate, List<Checkpoint>> byDay = place.checkpoints().reversed().stream()
@@ -85,10 +88,20 @@ record CheckpointRestore(BackupPlace place, Uploads uploads, Parts parts) {
 
     private boolean restore(BackupBucket bucket, Checkpoint checkpoint, boolean named) throws IOException {
         StoreAddress ofNodes = contents().store();
-        if (ofNodes == null || !ofNodes.namesSameFolderAs(bucket.address())) {
-            throw new Failure(
-                    "the nodes fetch it themselves, and their settings do not name this store. Apply settings with it as store.url, and restore again.");
+        if (ofNodes == null) {
+            throw new Failure(NOT_THEIR_STORE);
         }
+        try {
+            return send(bucket, checkpoint, named);
+        } catch (Failure e) {
+            // Another folder serves as well if it has the day, as after a move.
+            throw ofNodes.namesSameFolderAs(bucket.address())
+                    ? e
+                    : new Failure(e.getMessage() + " Note that " + NOT_THEIR_STORE);
+        }
+    }
+
+    private boolean send(BackupBucket bucket, Checkpoint checkpoint, boolean named) throws IOException {
         LocalDate day = LocalDate.ofEpochDay(checkpoint.day());
         Path plan = bucket.download(bucket.orSuccessor(checkpoint).planName());
         Map<String, String> options =

@@ -20,8 +20,13 @@ import java.io.InputStreamReader;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -85,25 +90,39 @@ final class RecoverCommand implements Callable<Integer> {
         Trouble trouble = examine(api);
         // An earlier run may have ended between the abandonment and its restore.
         boolean owesRestore = backup != null && mayGive(Name.RESTORE);
-        String justRestored = null;
+        // The last is the present one. Restored settings may name another store, which may lack some of the first one's
+        // days.
+        SequencedMap<String, BackupPlace> places = new LinkedHashMap<>();
+        // Restoring again brings more back only after another order.
+        Set<String> restored = new HashSet<>();
+        boolean mayBeShutOut = false;
         while (true) {
-            // Restoring again brings more back only after another order, or if the restored settings name another
-            // store.
-            BackupPlace place = backupPlace(api);
-            BackupPlace unrestored = place == null || place.argument().equals(justRestored) ? null : place;
-            Status status = api.status();
+            Optional.ofNullable(backupPlace(api)).ifPresent(place -> places.putLast(place.argument(), place));
+            BackupPlace unrestored = places.reversed().values().stream()
+                    .filter(place -> !restored.contains(place.argument()))
+                    .findFirst()
+                    .orElse(null);
+            Status status = mayBeShutOut
+                            && trouble.kind() == Kind.NONE
+                            && BackupFolder.contentsOf(api).store() != null
+                    ? new StoreTakeover(api).awaitFirstLook()
+                    : api.status();
+            mayBeShutOut |= status.withheld() != null && status.withheld().halted();
             List<WayOut> offered = new ArrayList<>(
                     trouble.kind() == Kind.NONE && owesRestore && unrestored != null
                             ? List.of(ways.restore(unrestored, false))
                             : ways.from(trouble, status, unrestored));
             System.out.println("\n" + account(trouble, status));
-            if (place == null && (trouble.kind() == Kind.ROLLED_BACK || trouble.kind() == Kind.COPIED)) {
+            if (places.isEmpty() && (trouble.kind() == Kind.ROLLED_BACK || trouble.kind() == Kind.COPIED)) {
                 System.out.println(
                         "The settings, tokens and catalogue may be old ones. If there is a backup, name it with --backup. If not, repeat those changes before you abandon the day.");
             }
-            // A script that does not confirm it may be a rehearsal, which is complete without it.
-            if (status.otherStoreWriter() != null && status.withheld() == null && mayGive(Name.TAKE_OVER_STORE)) {
-                offered.add(ways.takeOverStore());
+            if (status.needsStoreTakeover() && status.withheld() == null) {
+                boolean isLastStep = offered.isEmpty();
+                offered.add(ways.intoStore(status));
+                if (isLastStep) {
+                    offered.add(WaysOut.REHEARSAL);
+                }
             }
             if (offered.isEmpty()) {
                 return 0;
@@ -113,12 +132,23 @@ final class RecoverCommand implements Callable<Integer> {
             }
             WayOut chosen = choose(offered);
             chosen.order().run();
-            if (chosen.name() != Name.TAKE_OVER_STORE) {
-                boolean restored = chosen.name() == Name.RESTORE;
-                justRestored = restored && place != null ? place.argument() : null;
-                owesRestore = chosen.name() == Name.ABANDON_DAY || chosen.name() == Name.ABANDON_PAST_DAY || restored;
-                api = admin.connection.api(Role.OPERATOR);
-                trouble = restored ? examine(api) : awaitChange(api, trouble);
+            api = admin.connection.api(Role.OPERATOR);
+            switch (chosen.name()) {
+                case REHEARSAL -> {
+                    return 0;
+                }
+                case FINALIZE_UPGRADE -> {}
+                case TAKE_OVER_STORE -> mayBeShutOut = false;
+                case RESTORE -> {
+                    restored.add(Objects.requireNonNull(unrestored).argument());
+                    owesRestore = true;
+                    trouble = examine(api);
+                }
+                default -> {
+                    restored.clear();
+                    owesRestore = chosen.name() == Name.ABANDON_DAY || chosen.name() == Name.ABANDON_PAST_DAY;
+                    trouble = awaitChange(api, trouble);
+                }
             }
         }
     }

@@ -48,7 +48,7 @@ record Restore(BackupPlace place, BackupFolder backups, Uploads uploads) {
     /** Sends only the newest sound file of the controller, after which the operator's own token is known. */
     void bringTokensBack() throws IOException {
         var _ = backups.contents(uploads.api());
-        for (Path file : backups.files(DayBackups.CONTROLLER_SUFFIX)) {
+        for (Path file : backups.controllerFiles()) {
             try {
                 merge(file, false);
                 return;
@@ -61,7 +61,7 @@ record Restore(BackupPlace place, BackupFolder backups, Uploads uploads) {
 
     private void runAround(Parts parts, Parts.Work days) throws IOException {
         StoreAddress storeBefore = backups.contents(uploads.api()).store();
-        List<Path> controllerFiles = backups.files(DayBackups.CONTROLLER_SUFFIX);
+        List<Path> controllerFiles = backups.controllerFiles();
         if (place.days().isEmpty()
                 && controllerFiles.isEmpty()
                 && place.checkpoints().isEmpty()) {
@@ -134,7 +134,10 @@ record Restore(BackupPlace place, BackupFolder backups, Uploads uploads) {
     }
 
     private Merged merge(Path file, boolean keepOwnToken) throws IOException {
-        JsonNode answer = uploads.send(file, Map.of(DayBackups.KEEP_TOKEN_HEADER, Boolean.toString(keepOwnToken)))
+        JsonNode answer = uploads.send(
+                        ControllerFileKeeper.usualNameOf(file),
+                        file,
+                        Map.of(DayBackups.KEEP_TOKEN_HEADER, Boolean.toString(keepOwnToken)))
                 .require();
         return new Merged(file, Json.MAPPER.treeToValue(answer, RestoredController.class));
     }

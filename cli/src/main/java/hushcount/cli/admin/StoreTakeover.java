@@ -5,6 +5,7 @@ import hushcount.cli.api.Deadline;
 import hushcount.cli.api.Failure;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.admin.Status;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.function.Predicate;
 
@@ -16,8 +17,11 @@ record StoreTakeover(Api api) {
     private static final Duration FOR_CLAIM = Duration.ofMinutes(1);
 
     void run() {
-        Integer other = await(FOR_FIRST_LOOK, status -> status.otherStoreWriter() != null)
-                .otherStoreWriter();
+        Status seen = await(FOR_FIRST_LOOK, Status::needsStoreTakeover);
+        if (seen.problems().contains(Status.STORE_AWAITS_UPGRADE)) {
+            throw new Failure("run 'hushcount admin upgrade finalize' first, since these folders are from before that");
+        }
+        Integer other = seen.otherStoreWriter();
         if (other == null) {
             throw new Failure(
                     "the cluster knows of no other writer of its store's folder. 'hushcount status' says whether it backs up.");
@@ -27,6 +31,22 @@ record StoreTakeover(Api api) {
             throw new Failure("the order stands, but the store does not show it yet. 'hushcount status' says why.");
         }
         System.out.println("The cluster backs up into its store's folder, and no other does.");
+    }
+
+    /** For a cluster whose halt has just ended, and which has yet to find out whose the folder is. */
+    Status awaitFirstLook() {
+        return await(FOR_FIRST_LOOK, status -> status.needsStoreTakeover() || status.backedUpMinute() != null);
+    }
+
+    /** Runs a revocation, and then fails if the next recovery would undo it. */
+    void requireBackupOf(Parts.Work revocation) throws IOException {
+        // First, since the revoked token may be this command's own.
+        boolean isUnsaved = api.status().needsStoreTakeover();
+        revocation.run();
+        if (isUnsaved) {
+            throw new Failure(
+                    "that holds now, but a recovery would undo it, since nothing is backed up. Unless this is a rehearsal, run 'hushcount admin take-over-store'.");
+        }
     }
 
     private Status await(Duration patience, Predicate<Status> condition) {

@@ -125,7 +125,9 @@ final class TokenCommand {
 
     @Command(name = "revoke", header = "Revoke a token.")
     void revoke(@Parameters(paramLabel = "NAME", description = "As 'list' shows it.") String name) throws IOException {
-        admin.request(new AdminRequest.RevokeToken(name));
-        System.out.println("Revoked " + name + ".");
+        admin.revokeForGood(() -> {
+            admin.request(new AdminRequest.RevokeToken(name));
+            System.out.println("Revoked " + name + ".");
+        });
     }
 }

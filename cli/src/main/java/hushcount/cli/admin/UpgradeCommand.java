@@ -21,7 +21,15 @@ import tools.jackson.databind.DeserializationFeature;
                 "Until it is finalized, a new release writes and plans as the old one did, and the old one can run again.")
 final class UpgradeCommand {
     @ParentCommand
-    AdminCommand admin = new AdminCommand();
+    AdminCommand admin;
+
+    UpgradeCommand() {
+        this(new AdminCommand());
+    }
+
+    UpgradeCommand(AdminCommand admin) {
+        this.admin = admin;
+    }
 
     @Command(name = "show", header = "Show the cluster's level, and each node's release.")
     void show() throws IOException {

@@ -6,7 +6,7 @@ import java.util.Locale;
  * One order that {@code admin recover} offers.
  *
  * @param name what the operator types to confirm it
- * @param command the same order as it is given by hand, after {@code hushcount admin}
+ * @param command the same order as it is given by hand, after {@code hushcount admin}; empty if it is only a choice
  * @param condition what the operator must know to be true, since the cluster cannot
  */
 record WayOut(Name name, String command, String condition, String cost, Parts.Work order) {
@@ -24,7 +24,9 @@ record WayOut(Name name, String command, String condition, String cost, Parts.Wo
         DECLARE_CONTROLLER_LOST,
         GIVE_UP,
         GIVE_UP_DAYS,
-        TAKE_OVER_STORE;
+        FINALIZE_UPGRADE,
+        TAKE_OVER_STORE,
+        REHEARSAL;
 
         @Override
         public String toString() {
@@ -33,7 +35,7 @@ record WayOut(Name name, String command, String condition, String cost, Parts.Wo
     }
 
     String describe() {
-        return "%s%n  Only if  %s%n  Cost     %s%n  Order    hushcount admin %s%n"
-                .formatted(name, condition, cost, command);
+        return "%s%n  Only if  %s%n  Cost     %s%n  Order    %s%n"
+                .formatted(name, condition, cost, command.isEmpty() ? "none" : "hushcount admin " + command);
     }
 }

@@ -27,7 +27,10 @@ record WaysOut(
         AuthorityKey key,
         HistoryChoice histories,
         @Nullable Path node) {
-    private static final Duration FOR_LEADERS = Duration.ofMinutes(2);
+    static final WayOut REHEARSAL =
+            new WayOut(Name.REHEARSAL, "", "This cluster is only a trial.", "Nothing of it is backed up.", () -> {});
+
+    private static final Duration FOR_NODES = Duration.ofMinutes(2);
     private static final String SECOND_BUDGET =
             "Nothing. But if you are wrong, minutes are published twice, which spends a second privacy budget.";
     private static final String REST_OF_DAY =
@@ -109,13 +112,23 @@ record WaysOut(
                 () -> admin.restore(backup, null, settingsOnly, histories, key));
     }
 
-    WayOut takeOverStore() {
-        return new WayOut(
-                Name.TAKE_OVER_STORE,
-                "take-over-store",
-                "This is no rehearsal: the cluster that has written to the store's folder is gone, or was put back to this one.",
-                "Nothing. But if that cluster still runs, its backups end.",
-                admin::takeOverStore);
+    /** For a cluster that {@link Status#needsStoreTakeover}. */
+    WayOut intoStore(Status status) {
+        String isReal =
+                "This is no rehearsal: the cluster that has written to the store's folder is gone, or was put back to this one.";
+        return status.otherStoreWriter() == null
+                ? new WayOut(
+                        Name.FINALIZE_UPGRADE,
+                        "upgrade finalize",
+                        isReal,
+                        "The old release can never run on these folders again.",
+                        () -> new UpgradeCommand(admin).finalizeUpgrade(FOR_NODES))
+                : new WayOut(
+                        Name.TAKE_OVER_STORE,
+                        "take-over-store",
+                        isReal,
+                        "Nothing. But if that cluster still runs, its backups end.",
+                        admin::takeOverStore);
     }
 
     WayOut declareDead(List<String> silent) {
@@ -125,7 +138,7 @@ record WaysOut(
                 String.join(", ", silent)
                         + " is stopped for good, and no other node's disk was put back from a snapshot.",
                 "Nothing. But if a disk was put back, acknowledged events may be lost.",
-                () -> admin.declareDead(requireNode(), silent, false, FOR_LEADERS));
+                () -> admin.declareDead(requireNode(), silent, false, FOR_NODES));
     }
 
     WayOut declareControllerLost(List<String> silent) {

@@ -55,6 +55,7 @@ class BackupFolderIT {
         server.setExecutor(Thread::startVirtualThread);
         server.createContext("/v1/backups", exchange -> reply(exchange, 200, Json.write(contents())));
         server.createContext("/v1/backups/", this::transfer);
+        server.createContext("/v1/admin/", exchange -> reply(exchange, 200, Json.write(Map.of("entries", List.of()))));
         server.start();
     }
 

@@ -5,6 +5,7 @@ import static java.time.Duration.ofMinutes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.cli.api.CatalogueUpload;
+import hushcount.fixtures.KnownBug;
 import hushcount.fixtures.Lengthy;
 import hushcount.formats.Json;
 import hushcount.server.identity.Role;
@@ -88,6 +89,22 @@ class RestoredEditionsIT {
             drill.run("admin", "catalogue", "remove").ok();
             addToCatalogue(drill, "t4,Fourth");
             assertThat(read(drill)).isEqualTo(before);
+        }
+    }
+
+    @Test
+    @KnownBug(ids = "A340", shownBy = "an album that the day's catalogue lacked")
+    void withoutTracksEitherItIsNotSaidToHaveNoPlays() throws IOException {
+        try (Drill drill = new Drill(work, 1, SETTINGS, MIDNIGHT.minus(ofHours(2)))) {
+            countAndBackUp(drill);
+            drill.run("admin", "catalogue", "remove").ok();
+            assertThat(drill.api(Role.ANALYST)
+                            .read("/v1/counts?album=Late&region=US&minute=2026-03-06")
+                            .json()
+                            .path("count")
+                            .asLong(-1))
+                    .as("an album that the day's catalogue lacked")
+                    .isNotZero();
         }
     }
 

@@ -38,14 +38,24 @@ public record Status(
         List<String> problems,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Instant backedUpMinute,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer otherStoreWriter) {
+    /** It stands in for {@code otherStoreWriter} below level 5, where 4.0.0 would refuse that field. */
+    public static final String STORE_AWAITS_UPGRADE =
+            "nothing is backed up, since the store's folder belongs to a run of this cluster that had finalized its upgrade."
+                    + " Unless this is a rehearsal, run `hushcount admin upgrade finalize`, and then `hushcount admin take-over-store`";
+
     /** Whether all is in place, so that any one node may be stopped next, unless a clock is wrong. */
     public boolean settled() {
         return withheld == null
-                && otherStoreWriter == null
+                && !needsStoreTakeover()
                 && lagSeconds == 0
                 && movingShards == 0
                 && leaderlessShards == 0
                 && nodes.stream().allMatch(node -> node.state().equals("up"));
+    }
+
+    /** Whether nothing is backed up until the operator acts. */
+    public boolean needsStoreTakeover() {
+        return otherStoreWriter != null || problems.contains(STORE_AWAITS_UPGRADE);
     }
 
     /** Whether it would show anything that happened to a node so long ago. */

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 
 /** A folder in an object store. Names are relative to it. The methods block, are thread-safe, and fail if the store falls silent. */
 public interface Bucket {
@@ -26,6 +27,9 @@ public interface Bucket {
 
     /** Does nothing if there is no such object. */
     void delete(String name) throws IOException;
+
+    /** The names that start so and sort before {@code end}, of which the bucket has a present or an old version. */
+    NavigableSet<String> listEverKept(String prefix, String end) throws IOException;
 
     /** Deletes what a bucket with versioning has kept of the objects whose names start so. */
     void deleteAllVersions(String prefix) throws IOException;

@@ -10,8 +10,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
@@ -125,8 +128,16 @@ public final class S3Bucket implements Bucket {
     }
 
     @Override
+    public NavigableSet<String> listEverKept(String prefix, String end) throws IOException {
+        return send("list the versions of " + prefix, () -> versionsOf(prefix, end)).stream()
+                .map(version -> version.key().substring(address.folder().length()))
+                .collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    @Override
     public void deleteAllVersions(String prefix) throws IOException {
-        for (ObjectVersion version : send("list the versions of " + prefix, () -> versionsOf(prefix))) {
+        for (ObjectVersion version :
+                send("list the versions of " + prefix, () -> versionsOf(prefix, prefix + Character.MAX_VALUE))) {
             send(
                     "delete a version of " + version.key(),
                     () -> client.deleteObject(request ->
@@ -134,13 +145,14 @@ public final class S3Bucket implements Bucket {
         }
     }
 
-    private List<ObjectVersion> versionsOf(String prefix) {
+    private List<ObjectVersion> versionsOf(String prefix, String end) {
         try {
             return client
                     .listObjectVersionsPaginator(
                             request -> request.bucket(address.bucket()).prefix(key(prefix)))
                     .versions()
                     .stream()
+                    .takeWhile(version -> version.key().compareTo(key(end)) < 0)
                     .toList();
         } catch (S3Exception e) {
             if (e.statusCode() == HttpURLConnection.HTTP_NOT_IMPLEMENTED) {

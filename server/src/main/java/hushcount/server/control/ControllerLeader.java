@@ -157,7 +157,9 @@ final class ControllerLeader {
         log.commit(expiry.catchUp(state(), steadyMillis()));
         log.commit(new GivenUpShards(state(), nodeReports).takeBackFound());
         log.commit(Retention.erase(state(), nodeReports));
-        log.commit(new Upgrade(state(), nodeReports).finish());
+        log.commit(new Upgrade(state(), nodeReports)
+                .finish()
+                .map(next -> new StoreOrders(next, nodeReports).keepFolder(env::secureRandom)));
         log.commit(new StoreOrders(state(), nodeReports)
                 .nameWriter(env::secureRandom)
                 .filter(_ -> hasHeardAllThatRun()));

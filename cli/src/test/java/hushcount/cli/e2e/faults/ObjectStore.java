@@ -107,6 +107,12 @@ public final class ObjectStore implements AutoCloseable {
         }
     }
 
+    List<String> namesInFolder(String other) {
+        return administrator.listObjectsV2(request -> request.bucket("backups").prefix(other + "/")).contents().stream()
+                .map(object -> object.key())
+                .toList();
+    }
+
     void turnVersioningOn() {
         administrator.putBucketVersioning(
                 request -> request.bucket("backups").versioningConfiguration(it -> it.status("Enabled")));

@@ -358,9 +358,68 @@ class ObjectStoreIT {
             drill.restartAll(drill::putFolderBack);
             drill.awaitWithheld("are copies");
             drill.pushClock(drill.now());
-            operator(drill, "recover", "--confirm", "restore,abandon-day,give-up-days")
+            operator(drill, "recover", "--confirm", "restore,abandon-day,give-up-days,rehearsal")
                     .ok();
             drill.assertUnchanged();
+        }
+    }
+
+    @Test
+    void aTotalLossAfterAMoveIsRecoveredInOneRun() throws IOException {
+        try (Drill drill = start(1, "")) {
+            drill.playMinute();
+            drill.playMinute();
+            drill.playMinute();
+            awaitBackup(drill);
+            Set<String> beforeTheMove = store.names("2");
+            apply(drill, store.settings().replace("/prod", "/new")).ok();
+            drill.await("the former store's note of it", () -> !store.names("2").equals(beforeTheMove));
+            drill.playMinute();
+            awaitBackup(drill);
+            drill.await(
+                    "the closed day",
+                    () -> store.namesInFolder("new").toString().contains("closed.plan"));
+
+            loseEveryMachine(drill);
+            operator(drill, "recover", "--confirm=restore,abandon-day,give-up-days,take-over-store")
+                    .ok();
+            drill.assertUnchanged();
+        }
+    }
+
+    @Test
+    void noRecoveryAndNoRevocationEndsWellWhileNothingIsBackedUp() throws IOException {
+        try (Drill drill = start(1, "")) {
+            drill.playMinute();
+            awaitBackup(drill);
+            loseEveryMachine(drill);
+
+            operator(drill, "recover", "--confirm=restore,abandon-day,give-up-days")
+                    .failsWith("none is given");
+            drill.assertUnchanged();
+            drill.run("admin", "token", "revoke", "analyst").failsWith("take-over-store");
+            assertThat(drill.readStatus(START)).isEqualTo(401);
+            operator(drill, "recover", "--confirm=rehearsal").ok();
+            assertThat(store.names("writers/")).hasSize(1);
+
+            operator(drill, "recover", "--confirm=take-over-store").ok();
+            drill.run("admin", "token", "revoke", "ingest").ok();
+        }
+    }
+
+    @Test
+    void aRevokedTokenEndsAgainWithoutARestore() throws IOException {
+        try (Drill drill = start(1, "")) {
+            drill.playMinute();
+            drill.restartAll(drill::saveFolder);
+            drill.awaitSettled();
+            drill.run("admin", "token", "revoke", "analyst").ok();
+            drill.await("the store's mark", () -> !store.names("revoked/").isEmpty());
+
+            drill.restartAll(drill::putFolderBack);
+            drill.awaitWithheld("are copies");
+            drill.await("the refusal", () -> drill.readStatus(START) == 401);
+            assertThat(drill.run("admin", "token", "list").ok()).contains("ingest");
         }
     }
 

@@ -169,6 +169,27 @@ class RecoverIT {
     }
 
     @Test
+    void aBackupBetweenTheAbandonmentAndTheRestoreLosesNoRevocation() throws IOException {
+        try (Drill drill = new Drill(work, 1, Drill.NOISY, START.minus(ofHours(5)))) {
+            drill.playMinute();
+            drill.restartAll(drill::saveFolder);
+            for (boolean revokes : List.of(true, false)) {
+                drill.restartAll(drill::putFolderBack);
+                drill.awaitWithheld("are copies");
+                drill.run("admin", "abandon-day").ok();
+                drill.run("admin", "backup", "backups").ok();
+                if (revokes) {
+                    drill.run("admin", "token", "revoke", "analyst").ok();
+                }
+                drill.run("admin", "backup", "backups").ok();
+            }
+
+            assertThat(drill.run("admin", "restore", "backups").ok()).containsOnlyOnce(".kept is restored");
+            assertThat(drill.api(Role.ANALYST).read("/v1/top").status()).isEqualTo(401);
+        }
+    }
+
+    @Test
     void aRecoveryAcrossMidnightCanSpareTheNewDay() throws IOException {
         try (Drill drill = new Drill(work, 1, Drill.EXACT, START.minus(ofMinutes(10)))) {
             drill.playMinute();

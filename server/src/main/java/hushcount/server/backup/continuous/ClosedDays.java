@@ -2,7 +2,10 @@ package hushcount.server.backup.continuous;
 
 import hushcount.formats.Minutes;
 import hushcount.rpc.RpcException;
+import hushcount.server.settings.StoreAddress;
 import hushcount.server.view.Day;
+import hushcount.server.view.Schedule;
+import hushcount.server.view.StoreWriter;
 import hushcount.server.view.View;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -12,12 +15,16 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
 
 /** The leader's care of closed days in the store: it uploads and checks them, and gives the {@link Sweeper} its proofs. For one thread. */
 final class ClosedDays {
     private interface Step {
         void run() throws IOException;
     }
+
+    /** Until the upgrade is finalized, which names the writer, a leader of 4.0.0 may leave more remnants. */
+    private record Search(StoreAddress store, @Nullable StoreWriter writer) {}
 
     private final DayUpload uploads;
     private final Sweeper.Offloading nodes;
@@ -28,6 +35,8 @@ final class ClosedDays {
     /** Files that have the right sizes, and did not read back. */
     private final Set<StoredFile> damaged = new HashSet<>();
 
+    private final Set<String> remnants = new HashSet<>();
+    private @Nullable Search lastSearch;
     private int lastDoubtedDay;
     private int minuteOfLastDoubt;
     private volatile List<String> unknownDays = List.of();
@@ -47,7 +56,8 @@ final class ClosedDays {
         List<String> failures = new ArrayList<>();
         Sweeper sweeper = new Sweeper(round);
         attempt("the retention is not noted", failures, sweeper::noteRetention);
-        attempt("expired days are not deleted", failures, () -> unknownDays = sweeper.deleteExpired());
+        attempt("the versions of expired days are not found", failures, () -> searchOnce(round, sweeper));
+        attempt("expired days are not deleted", failures, () -> unknownDays = sweeper.deleteExpired(remnants));
         for (Day day : retainedDays(round.view())) {
             attempt(Minutes.formatDay(day.number()) + " is not uploaded", failures, () -> careFor(day, round, listed));
         }
@@ -59,6 +69,16 @@ final class ClosedDays {
     /** The names of the days that only the store has, as of the last round. For any thread. */
     List<String> unknownDays() {
         return unknownDays;
+    }
+
+    /** A bucket with versioning lists thousands of entries for each day. */
+    private void searchOnce(Round round, Sweeper sweeper) throws IOException {
+        Schedule schedule = round.view().schedule();
+        Search search = new Search(round.settings().address(), schedule.writer());
+        if (!schedule.expired().isEmpty() && !search.equals(lastSearch)) {
+            remnants.addAll(sweeper.findRemnants());
+            lastSearch = search;
+        }
     }
 
     private void careFor(Day day, Round round, NavigableSet<Checkpoint> listed) throws IOException {

@@ -2,7 +2,9 @@ package hushcount.server.backup.continuous;
 
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
+import hushcount.server.admin.AdminRequest;
 import hushcount.server.admin.Status;
+import hushcount.server.admin.Ticket;
 import hushcount.server.backup.Offloads;
 import hushcount.server.backup.SealedBackups;
 import hushcount.server.bucket.Bucket;
@@ -12,11 +14,13 @@ import hushcount.server.control.release.ExpiryGuard;
 import hushcount.server.control.state.ControllerState;
 import hushcount.server.counter.CounterService;
 import hushcount.server.identity.Genesis;
+import hushcount.server.identity.Token;
 import hushcount.server.peer.Peers;
 import hushcount.server.settings.Settings;
 import hushcount.server.settings.StoreAddress;
 import hushcount.server.settings.StoreSettings;
 import hushcount.server.view.Day;
+import hushcount.server.view.Progress;
 import hushcount.server.view.StoreWriter;
 import hushcount.server.view.View;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
@@ -25,6 +29,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -42,6 +47,7 @@ public final class ContinuousBackup implements StoreNews, AutoCloseable {
     private final Supplier<Optional<ControllerState>> ledState;
     private final Bucket.Opener buckets;
     private final ReleaseMarks marks;
+    private final RevocationMarks revocations;
     private final FolderClaim claim;
     private final ShardUploader uploader;
     private final DayUpload openDay;
@@ -75,6 +81,7 @@ public final class ContinuousBackup implements StoreNews, AutoCloseable {
         this.ledState = ledState;
         this.buckets = buckets;
         marks = new ReleaseMarks(env, genesis, buckets);
+        revocations = new RevocationMarks(genesis);
         uploader = new ShardUploader(env, peers, controller, buckets, counter::store);
         claim = new FolderClaim(genesis.clusterId(), marks);
         Offloads offloads = new Offloads(controller);
@@ -129,16 +136,31 @@ public final class ContinuousBackup implements StoreNews, AutoCloseable {
             return status;
         }
         Optional<Integer> otherWriter = Optional.ofNullable(rival)
-                .filter(seen ->
-                        seen.store().equals(store.address()) && view.schedule().writer() != null)
+                .filter(seen -> seen.store().equals(store.address()))
                 .map(Rival::generation);
         // No restore succeeds without the controller's file.
         Optional<Instant> backedUp = Optional.ofNullable(reached)
                 .filter(newest ->
                         newest.store().equals(store.address()) && controllerFiles.wereWrittenTo(store.address()))
                 .map(newest -> Instant.ofEpochMilli(Minutes.startMillis(newest.minute())));
-        Status told = status.withStore(backedUp.orElse(null), otherWriter.orElse(null));
+        Status told = status.withStore(
+                backedUp.orElse(null),
+                otherWriter.filter(_ -> view.schedule().writer() != null).orElse(null));
+        if (otherWriter.isPresent() && canFinalizeUpgrade(view, status)) {
+            return told.withProblem(Status.STORE_AWAITS_UPGRADE);
+        }
         return problem().map(told::withProblem).orElse(told);
+    }
+
+    /** Before that, the cluster must be able to settle, or its remaining nodes could not be upgraded. */
+    private static boolean canFinalizeUpgrade(View view, Status status) {
+        return view.topology().roster().level().admitsRelease4()
+                && status.nodes().stream()
+                                .map(Status.NodeStatus::version)
+                                .filter(Objects::nonNull)
+                                .distinct()
+                                .count()
+                        == 1;
     }
 
     private Optional<String> problem() {
@@ -169,7 +191,8 @@ public final class ContinuousBackup implements StoreNews, AutoCloseable {
                     new Chore(env, "witness", this::nextRound, this::markRelease),
                     new Chore(env, "settings", this::nextRound, round -> controllerFiles.bringUpToDate(checked(round))),
                     new Chore(env, "open_day", this::nextRound, round -> storeOpenDay(checked(round))),
-                    new Chore(env, "closed_days", this::nextRound, round -> storeClosedDays(checked(round))));
+                    new Chore(env, "closed_days", this::nextRound, round -> storeClosedDays(checked(round))),
+                    new Chore(env, "revocations", this::nextReadingRound, this::exchangeRevocations));
         }
         if (!closed && view != null) {
             formerStores.follow(view.schedule().store());
@@ -190,9 +213,13 @@ public final class ContinuousBackup implements StoreNews, AutoCloseable {
     }
 
     private Optional<Round> nextRound() {
+        return nextReadingRound().filter(round -> !awaitsName(round.view()));
+    }
+
+    private Optional<Round> nextReadingRound() {
         View view = controller.current();
         StoreSettings store = view == null ? null : view.schedule().store();
-        if (view == null || store == null || awaitsName(view)) {
+        if (view == null || store == null) {
             return Optional.empty();
         }
         return ledState.get()
@@ -212,6 +239,32 @@ public final class ContinuousBackup implements StoreNews, AutoCloseable {
     private void markRelease(Round round) throws IOException {
         requireFolder(round);
         marks.record(round.bucket(), round.view().progress().settledMinute());
+    }
+
+    private void exchangeRevocations(Round round) throws IOException {
+        if (!round.view().progress().holds(Progress.Hold.UNCLAIMED)) {
+            for (Token token : revocations.revivedAmong(round.view().topology().tokens(), round.bucket())) {
+                revokeAgain(token, round.view());
+            }
+        }
+        Optional<ControllerState> state = ledState.get();
+        if (state.isPresent() && round.view().schedule().writer() != null) {
+            requireFolder(round);
+            revocations.record(round.bucket(), state.get());
+        }
+    }
+
+    private void revokeAgain(Token token, View view) throws IOException {
+        // A node that is a version ahead shows a rollback, which an order before its first report could hide.
+        if (controller.status().join().nodes().stream()
+                .anyMatch(node -> node.state().equals("unknown"))) {
+            throw new IOException(
+                    "it has the token " + token.name() + " as revoked, which ends once the nodes have reported");
+        }
+        // The ticket makes the order void if the name has gone to another token since that view.
+        controller
+                .admin("object store", new AdminRequest.RevokeToken(token.name()), Ticket.at(view, 0))
+                .join();
     }
 
     /** Keeps a cluster whose disks were put back, and which has yet to notice, from replacing newer files with its own. */

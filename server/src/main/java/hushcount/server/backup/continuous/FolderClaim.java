@@ -12,6 +12,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives a store's folder one writer. The object {@code cluster} keeps other clusters out. But a rehearsed restore has the id and the
@@ -28,10 +29,11 @@ final class FolderClaim {
 
         final int generation;
 
-        TakenException(int generation) {
+        TakenException(int generation, @Nullable StoreWriter own) {
             super(
-                    "its folder belongs to an earlier or another run of this cluster, so nothing is backed up. Unless this is"
-                            + " a rehearsal, run `hushcount admin take-over-store`");
+                    "its folder belongs to an earlier or another run of this cluster, so nothing is backed up. Unless this is a rehearsal, "
+                            + (own == null ? "finalize the upgrade and " : "")
+                            + "run `hushcount admin take-over-store`");
             this.generation = generation;
         }
     }
@@ -73,7 +75,7 @@ final class FolderClaim {
         int held = holder.map(StoreWriter::generation).orElse(0);
         boolean isFree = holder.isEmpty() && (own == null || !hasHadWriter(bucket) || hasDayCountedBy(view, bucket));
         if (!isFree && (own == null || own.generation() <= held)) {
-            throw new TakenException(held);
+            throw new TakenException(held, own);
         }
         if (label.isEmpty()) {
             writeLabel(bucket);
@@ -81,7 +83,7 @@ final class FolderClaim {
         if (own != null) {
             bucket.put(String.format(Locale.ROOT, "%s%09d.%s", FOLDER, own.generation(), own.id()), new byte[0]);
             if (!isOwn(newestClaim(bucket), view)) {
-                throw new TakenException(own.generation());
+                throw new TakenException(own.generation(), own);
             }
         }
     }

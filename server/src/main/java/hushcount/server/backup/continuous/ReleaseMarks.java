@@ -72,8 +72,11 @@ public final class ReleaseMarks implements OutsideWitness {
     }
 
     private String nameOf(int minute) {
-        return FOLDER + minute + "."
-                + Token.hash("release " + minute + " " + genesis.countKey().k0() + " "
-                        + genesis.countKey().k1());
+        return FOLDER + minute + "." + signed("release " + minute, genesis);
+    }
+
+    static String signed(String statement, Genesis genesis) {
+        return Token.hash(statement + " " + genesis.countKey().k0() + " "
+                + genesis.countKey().k1());
     }
 }

@@ -80,13 +80,27 @@ final class Sweeper {
         }
     }
 
-    /** Returns the names of the stored days that stay although the cluster does not have them. */
-    List<String> deleteExpired() throws IOException {
+    /** The names of the days before the cluster's first, also if only old versions are left of them, as 4.0.0 leaves them. */
+    List<String> findRemnants() throws IOException {
+        String end = Checkpoint.FOLDER + Minutes.formatDay(schedule.firstStoredDay());
+        return Checkpoint.among(bucket.listEverKept(Checkpoint.FOLDER, end)).stream()
+                .map(Checkpoint::dayName)
+                .distinct()
+                .toList();
+    }
+
+    /**
+     * Returns the names of the stored days that stay although the cluster does not have them.
+     *
+     * @param remnants the days that a plain listing may not show. It is kept up to date.
+     */
+    List<String> deleteExpired(Set<String> remnants) throws IOException {
         Map<String, List<RetentionNote>> notes = RetentionNote.listIn(bucket);
         Set<String> restorable =
                 Checkpoint.listIn(bucket).stream().map(Checkpoint::dayName).collect(Collectors.toSet());
         Set<String> unknown = new TreeSet<>(restorable);
         unknown.addAll(notes.keySet());
+        unknown.addAll(remnants);
         schedule.days().forEach(day -> unknown.remove(StoredDay.nameOf(day)));
         List<String> staying = new ArrayList<>();
         List<IOException> failures = new ArrayList<>();
@@ -94,7 +108,9 @@ final class Sweeper {
             List<RetentionNote> ofDay = notes.getOrDefault(name, List.of());
             try {
                 if (hasExpired(Checkpoint.dayOf(name), ofDay)) {
+                    remnants.add(name);
                     erase(name, ofDay);
+                    remnants.remove(name);
                 } else if (restorable.contains(name)) {
                     staying.add(name);
                 }

@@ -37,6 +37,13 @@ public record StoreOrders(ControllerState state, NodeReports nodeReports) {
                 : Optional.of(state.with(old.withWriter(StoreWriter.draw(random.get()))));
     }
 
+    /** For the step that finalizes an upgrade. The cluster has been writing by the folder's label, so it needs no takeover. */
+    public ControllerState keepFolder(Supplier<? extends RandomGenerator> random) {
+        return nameWriter(random)
+                .map(named -> new StoreOrders(named, nodeReports).takeOver(0).next())
+                .orElse(state);
+    }
+
     Decision takeOver(int from) {
         StoreWriter own = state.schedule().writer();
         if (from < 0 || from >= LAST_GENERATION) {

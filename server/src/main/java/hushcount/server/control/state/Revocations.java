@@ -45,6 +45,10 @@ public final class Revocations {
         return state.revoked().contains(fingerprint) || listed.contains(fingerprint);
     }
 
+    public Set<String> fingerprints() {
+        return Stream.concat(state.revoked().stream(), listed.stream()).collect(Collectors.toSet());
+    }
+
     /** The state that knows of these too. Taking them out of the topology is left to the caller. */
     public ControllerState add(List<Token> tokens, Collection<String> fingerprints) {
         Set<String> more = new TreeSet<>(fingerprints);
@@ -88,7 +92,7 @@ public final class Revocations {
     }
 
     /** Hashed again, since a program may make up the hashes of its groups' tokens, and those may begin alike. */
-    private static String fingerprint(Token token) {
+    public static String fingerprint(Token token) {
         return Token.hash(token.sha256()).substring(0, FINGERPRINT_DIGITS);
     }
 }

@@ -10,9 +10,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /** A store's folder that can fail after some requests, and let the write that failed land later. */
 final class MemoryBucket implements Bucket {
@@ -84,6 +86,13 @@ final class MemoryBucket implements Bucket {
             throw new IOException(name + " is locked");
         }
         objects.remove(name);
+    }
+
+    @Override
+    public NavigableSet<String> listEverKept(String prefix, String end) throws IOException {
+        NavigableSet<String> names = new TreeSet<>(list(prefix).keySet());
+        names.addAll(oldVersions);
+        return names.subSet(prefix, true, end, false);
     }
 
     @Override

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import hushcount.fixtures.KnownBug;
 import hushcount.formats.Minutes;
 import hushcount.server.control.PaperCluster;
+import hushcount.server.control.orders.StoreOrders;
 import hushcount.server.control.state.ControllerState;
 import hushcount.server.view.Level;
 import java.io.IOException;
@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 class StoreUpgradeTest {
     private static final int DAY = Minutes.day(PaperCluster.FIRST_MINUTE);
 
+    private final Random names = new Random(2);
     private final MemoryBucket bucket = new MemoryBucket();
     private final StoringCluster cluster =
             new StoringCluster(StoringCluster.genesis("live", 2), PaperCluster.FIRST_MINUTE, bucket, new Random(1));
@@ -31,10 +32,9 @@ class StoreUpgradeTest {
     }
 
     @Test
-    @KnownBug(ids = "O421", shownBy = "the advice while a takeover is refused")
     void aClusterThatIsPutBackPastItsUpgradeIsToldToFinalizeAgain() throws IOException {
         ControllerState snapshot = cluster.paper.state;
-        moveTo(Level.at(5));
+        finalizeUpgrade();
         cluster.backUp();
         cluster.paper.state = snapshot;
         assertThatThrownBy(cluster::takeOver).hasMessageContaining("has finalized its upgrade");
@@ -42,20 +42,24 @@ class StoreUpgradeTest {
                 .isInstanceOf(FolderClaim.TakenException.class)
                 .as("the advice while a takeover is refused")
                 .hasMessageContaining("finalize");
+
+        finalizeUpgrade();
+        assertThatThrownBy(cluster::backUp)
+                .as("finalizing is no takeover")
+                .isInstanceOf(FolderClaim.TakenException.class);
+        cluster.takeOver();
     }
 
     @Test
-    @KnownBug(ids = "O422", shownBy = "belongs to an earlier or another run")
     void aClusterThatFinalizesOnAnAbandonedDayKeepsItsFolder() throws IOException {
         cluster.abandon(DAY);
         cluster.backUp();
-        moveTo(Level.at(5));
+        finalizeUpgrade();
         cluster.publishThrough(Minutes.firstOf(DAY + 1));
         assertThatCode(cluster::backUp).doesNotThrowAnyException();
     }
 
     @Test
-    @KnownBug(ids = "N424", shownBy = "versions of the day that 4.0.0 expired")
     void theOldVersionsOfADayThatRelease4ExpiredGoToo() throws IOException {
         List<String> expired = bucket.namesWith(StoredDay.nameOf(cluster.day(DAY)));
         storeThrough(Minutes.firstOf(DAY + 3));
@@ -63,7 +67,7 @@ class StoreUpgradeTest {
         bucket.oldVersions.addAll(expired);
         List<String> next = bucket.namesWith(StoredDay.nameOf(cluster.day(DAY + 1)));
         bucket.oldVersions.addAll(next);
-        moveTo(Level.at(5));
+        finalizeUpgrade();
         storeThrough(Minutes.firstOf(DAY + 4));
         assertThat(bucket.oldVersions).doesNotContainAnyElementsOf(next);
         assertThat(bucket.oldVersions)
@@ -74,6 +78,11 @@ class StoreUpgradeTest {
     private void storeThrough(int minute) throws IOException {
         cluster.publishThrough(minute);
         cluster.backUp();
+    }
+
+    private void finalizeUpgrade() {
+        moveTo(Level.at(5));
+        cluster.paper.commit(new StoreOrders(cluster.paper.state, cluster.paper.nodeReports).keepFolder(() -> names));
     }
 
     private void moveTo(Level level) {
