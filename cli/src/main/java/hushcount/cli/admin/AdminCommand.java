@@ -377,7 +377,7 @@ public final class AdminCommand {
                 + answer.required("resumes").asString() + ".");
         if (answer.has("lost_after")) {
             System.out.println("The releases after " + answer.get("lost_after").asString()
-                    + " are lost: no node that is up had saved them.");
+                    + " are lost, unless a node that had saved them returns.");
         }
     }
 

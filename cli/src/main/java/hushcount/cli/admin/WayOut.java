@@ -22,6 +22,7 @@ record WayOut(Name name, String command, String condition, String cost, Parts.Wo
         DECLARE_DEAD,
         DECLARE_LOST,
         DECLARE_CONTROLLER_LOST,
+        ADD_NODE,
         GIVE_UP,
         GIVE_UP_DAYS,
         FINALIZE_UPGRADE,

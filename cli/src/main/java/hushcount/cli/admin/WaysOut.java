@@ -2,13 +2,16 @@ package hushcount.cli.admin;
 
 import hushcount.cli.admin.WayOut.Name;
 import hushcount.cli.api.Failure;
+import hushcount.server.admin.AdminRequest;
 import hushcount.server.admin.Status;
 import hushcount.server.admin.Trouble;
+import hushcount.server.identity.NodeAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -40,6 +43,14 @@ record WaysOut(
 
     /** @param backup null if there is none that could bring anything back */
     List<WayOut> from(Trouble trouble, Status status, @Nullable BackupPlace backup) {
+        // A restore shows which nodes were revoked. A node that returns after the abandonment may halt the cluster
+        // again.
+        return Stream.concat(trouble.forgotten().stream().map(this::readmit), forKind(trouble, status, backup).stream())
+                .sorted(Comparator.comparing(way -> way.name() != Name.RESTORE))
+                .toList();
+    }
+
+    private List<WayOut> forKind(Trouble trouble, Status status, @Nullable BackupPlace backup) {
         String gone = String.join(", ", trouble.nodes()) + " cannot be brought back, which would lose nothing.";
         return switch (trouble.kind()) {
             case NONE -> List.of();
@@ -179,6 +190,15 @@ record WaysOut(
 
     private static List<WayOut> before(WayOut[] others, Stream<WayOut> first) {
         return Stream.concat(first, Stream.of(others)).toList();
+    }
+
+    private WayOut readmit(NodeAddress node) {
+        return new WayOut(
+                Name.ADD_NODE,
+                Trouble.readmissionOf(node),
+                "You added " + node.id() + ", and have not removed it since. If you have, stop it.",
+                "Nothing. It hands back the days that it holds.",
+                () -> admin.request(new AdminRequest.AddNode(node)));
     }
 
     private WayOut firstStart() {

@@ -1,5 +1,9 @@
 package hushcount.server.admin;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import hushcount.server.identity.NodeAddress;
 import java.util.List;
 import java.util.Map;
 
@@ -8,8 +12,15 @@ import java.util.Map;
  *
  * @param nodes the silent ones that it is about
  * @param survivors for {@link Kind#LEDGER_WITH_ONE_COPY}, the shards by the node that has their last copy
+ * @param forgotten running nodes that a rollback has taken off the roster; none below level 5
  */
-public record Trouble(Kind kind, List<String> nodes, Map<String, List<Integer>> survivors) {
+public record Trouble(
+        Kind kind,
+        List<String> nodes,
+        Map<String, List<Integer>> survivors,
+
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<NodeAddress> forgotten) {
     public enum Kind {
         NONE,
         /** It was created from copied folders or a join secret, and does not know whether it has a past. */
@@ -37,6 +48,15 @@ public record Trouble(Kind kind, List<String> nodes, Map<String, List<Integer>> 
         LOST_RELEASES,
         /** A dead node's drain waits, since it may hold the last copy of a day. */
         DRAIN_WAITS
+    }
+
+    public Trouble(Kind kind, List<String> nodes, Map<String, List<Integer>> survivors) {
+        this(kind, nodes, survivors, List.of());
+    }
+
+    /** The order that lets a forgotten node in again, as it follows {@code hushcount admin}. */
+    public static String readmissionOf(NodeAddress node) {
+        return "add-node " + node.authority() + (node.zone().isEmpty() ? "" : "@" + node.zone()) + " --id " + node.id();
     }
 
     public static Trouble of(Kind kind) {

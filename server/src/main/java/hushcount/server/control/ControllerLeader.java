@@ -24,6 +24,7 @@ import hushcount.server.control.plan.KnownKeysDrafter;
 import hushcount.server.control.plan.KnownKeysPlanner;
 import hushcount.server.control.plan.RisePlanner;
 import hushcount.server.control.release.Calendar;
+import hushcount.server.control.release.CutOffEnds;
 import hushcount.server.control.release.ExpiryGuard;
 import hushcount.server.control.release.FirstMinutes;
 import hushcount.server.control.release.GivenUpShards;
@@ -41,6 +42,7 @@ import hushcount.server.control.status.Diagnosis;
 import hushcount.server.control.status.ShrunkGroups;
 import hushcount.server.control.witness.OutsideWitness;
 import hushcount.server.control.witness.StoreCheck;
+import hushcount.server.counter.copy.DayOrigins;
 import hushcount.server.counter.query.CounterReader;
 import hushcount.server.peer.Peers;
 import hushcount.server.raft.Replica;
@@ -84,6 +86,7 @@ final class ControllerLeader {
     private final ClockWatch clockWatch;
     private final ExpiryGuard expiry;
     private final FirstMinutes firstMinutes;
+    private final CutOffEnds cutOffEnds;
     private final RisePlanner rises;
     private final DayPlanner days;
     private final WitnessedLog log;
@@ -105,6 +108,8 @@ final class ControllerLeader {
         clockWatch = new ClockWatch(office.clock());
         expiry = new ExpiryGuard(office.clock(), steadyMillis());
         firstMinutes = new FirstMinutes(office.peers());
+        cutOffEnds = new CutOffEnds(
+                (holders, shard, end) -> DayOrigins.areEnoughReaching(office.peers(), holders, shard, end));
         CapPlanner caps = new CapPlanner(env, office.counters(), nodeReports);
         rises = new RisePlanner(env, office.counters(), caps);
         punctuality = new Punctuality(steadyMillis());
@@ -154,6 +159,7 @@ final class ControllerLeader {
         log.commit(rises.next(state()));
         clockWatch.observe(state(), steadyMillis());
         log.commit(firstMinutes.correct(state(), steadyMillis()));
+        log.commit(cutOffEnds.bringBack(state(), steadyMillis()).filter(_ -> hasHeardAllThatRun()));
         log.commit(expiry.catchUp(state(), steadyMillis()));
         log.commit(new GivenUpShards(state(), nodeReports).takeBackFound());
         log.commit(Retention.erase(state(), nodeReports));

@@ -7,6 +7,7 @@ import hushcount.server.admin.AdminRequest;
 import hushcount.server.admin.Refusal;
 import hushcount.server.admin.Trouble;
 import hushcount.server.catalogue.LocalFiles;
+import hushcount.server.control.link.ForgottenNodes;
 import hushcount.server.control.link.RosterKeeper;
 import hushcount.server.control.link.RosterOffers;
 import hushcount.server.control.orders.Administration;
@@ -94,6 +95,7 @@ public final class ControllerService implements AutoCloseable {
     private final BlockingQueue<Question> questions = new ArrayBlockingQueue<>(MOST_WAITING_QUESTIONS);
     private final CopiedFolders copies;
     private final RosterOffers offers;
+    private final ForgottenNodes forgotten;
     private final JoinDesk joins;
     private final SaltKeeper saltKeeper;
     private final Worker worker;
@@ -139,6 +141,7 @@ public final class ControllerService implements AutoCloseable {
                         .orElse(null));
         copies = new CopiedFolders(peers, raft);
         offers = new RosterOffers(env, rosters, founding.genesis());
+        forgotten = new ForgottenNodes(env, peers);
         saltKeeper = new SaltKeeper(env);
         joins = new JoinDesk(peers, founding, (operator, judge) -> ask(leader -> leader.enact(operator, judge)));
         this.worker = new Worker(env, "controller", Urgency.RELEASE, this::step);
@@ -270,7 +273,9 @@ public final class ControllerService implements AutoCloseable {
 
     /** A leader that has just lost its majority must not report that all is well. */
     private CompletableFuture<byte[]> status() {
-        return asLeader(leader -> leader.readBarrier().thenCompose(_ -> ask(term -> storeNews.addTo(term.status()))));
+        return asLeader(leader -> leader.readBarrier()
+                .thenCompose(_ -> ask(term -> storeNews.addTo(
+                        forgotten.addTo(term.status(), term.state().topology().roster())))));
     }
 
     private CompletableFuture<byte[]> carryOut(Order order) {
@@ -325,10 +330,8 @@ public final class ControllerService implements AutoCloseable {
             }
             founding.admit(order.request(), admin.state().progress());
             Administration.Decision decision = Auditing.decide(admin, order.request());
-            // Only the leader's own memory holds this reason for a delay.
-            return decision.answer().equals(Trouble.of(Trouble.Kind.DELAYED))
-                            && leader.storeCheck().waitsBecause().isPresent()
-                    ? new Administration.Decision(decision.next(), null, Trouble.of(Trouble.Kind.AWAITS_STORE))
+            return decision.answer() instanceof Trouble found
+                    ? new Administration.Decision(decision.next(), null, completed(found, leader))
                     : decision;
         });
         boolean isRepeat = leader.state().version() == before;
@@ -336,6 +339,14 @@ public final class ControllerService implements AutoCloseable {
             leader.storeCheck().skip();
         }
         return outcome;
+    }
+
+    /** With what only the leader's own memory holds. */
+    private Trouble completed(Trouble found, ControllerLeader leader) {
+        return found.kind() == Trouble.Kind.DELAYED
+                        && leader.storeCheck().waitsBecause().isPresent()
+                ? Trouble.of(Trouble.Kind.AWAITS_STORE)
+                : forgotten.addTo(found, leader.state().topology().roster());
     }
 
     private CompletableFuture<byte[]> haltAsCopied(long indexAtStart) {

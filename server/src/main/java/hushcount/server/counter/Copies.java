@@ -149,7 +149,7 @@ final class Copies implements AutoCloseable {
         List<Integer> unchecked = movedInThisHistory
                 ? Handover.givenUpDays(view, shard, folder)
                 : Handover.daysInDoubt(view, shard, folder);
-        if (unchecked.isEmpty()) {
+        if (unchecked.isEmpty() && Handover.cutOffEnds(view, shard, folder).isEmpty()) {
             folder.deleteAfterMove(view.schedule());
         } else {
             folder.deleteExpired(view.schedule());

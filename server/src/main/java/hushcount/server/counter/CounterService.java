@@ -203,6 +203,14 @@ public final class CounterService implements AutoCloseable {
                 copies.deleteHandedOver(view, stray.getKey());
             }
         }
+        View view = views.current();
+        if (view != null
+                && !view.progress().halted()
+                && !view.schedule().cutOffEnds().isEmpty()) {
+            for (ShardCopy copy : copies.all()) {
+                handover.passOnCutOffEnds(view, copy);
+            }
+        }
         return BETWEEN_HANDOVERS;
     }
 

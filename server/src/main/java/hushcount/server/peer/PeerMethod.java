@@ -82,6 +82,9 @@ public final class PeerMethod {
     /** When the join secret became valid that signed this node's certificate. */
     public static final int JOIN_SECRET_IN_USE = 114;
 
+    /** To the controller's nodes, from an added node that is not served: its address. 4.0.0 refuses it, which does no harm. */
+    public static final int INTRODUCE = 125;
+
     /** To any node of the controller: minutes for which a salt is to be used, answered with whether they are still free. */
     public static final int CLAIM_SALT = 68;
     /** To any controller replica: a view's version. Fails unless its whole log is applied and leads to that view. */

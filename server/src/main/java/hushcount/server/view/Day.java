@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param givenUpShards the counter shards whose loss the operator has accepted, until a copy turns up
  * @param orderedRises of the caps, for the ledgers to carry out. The plan gains each one with the first release that has it.
  * @param offloaded whether the object store holds its archives in place of the nodes, which only cache them
+ * @param cutOff the last publication that the day had before it was cut back, which a returning node may hold; none below level 5
  */
 public record Day(
         DayPlan plan,
@@ -44,7 +45,9 @@ public record Day(
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Rise> orderedRises,
 
         @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_DEFAULT)
-        boolean offloaded) {
+        boolean offloaded,
+
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Publication cutOff) {
     /**
      * Where a day stands. A day has a record from when its plan is frozen until it is erased, and these are all its transitions:
      *
@@ -55,9 +58,9 @@ public record Day(
      * OPEN               EMPTY      it is abandoned before its first release
      * CLOSED             OFFLOADED  the object store is known to hold it, and the nodes need no longer keep it
      * OFFLOADED          CLOSED     the nodes are to keep it again
-     * CLOSED, OFFLOADED  CLOSED     it is cut back to what the counters or the store have, or a backup restores its lost end
+     * CLOSED, OFFLOADED  CLOSED     it is cut back to what the counters or the store have, or its lost end is restored
      * CLOSED, OFFLOADED  EMPTY      it is cut back, and the counters have saved none of it
-     * EMPTY, no record   CLOSED     a backup restores it
+     * EMPTY, no record   CLOSED     a backup or a returning node restores it
      * any but OPEN       no record  it has expired, and no counter needs its file
      * </pre>
      *
@@ -106,7 +109,8 @@ public record Day(
                 closing,
                 givenUpShards,
                 List.of(),
-                false);
+                false,
+                null);
     }
 
     /** One that lets no day expire. */
@@ -138,6 +142,7 @@ public record Day(
             day.closing = last;
             day.orderedRises = List.of();
             day.offloaded = false;
+            day.cutOff = null;
         });
     }
 
@@ -162,6 +167,10 @@ public record Day(
     /** Its estimates and changes read values from here on. Before its first minute, those are noise around zero. */
     public int firstReadMinute() {
         return presumedFirstMinute == 0 ? firstMinute : presumedFirstMinute;
+    }
+
+    public Day withCutOff(@Nullable Publication later) {
+        return edited(day -> day.cutOff = later);
     }
 
     public Day withGivenUp(List<Integer> shards) {
@@ -221,7 +230,8 @@ public record Day(
                 edit.closing,
                 edit.givenUpShards,
                 edit.orderedRises,
-                edit.offloaded);
+                edit.offloaded,
+                edit.cutOff);
     }
 
     /** The components that can change. */
@@ -238,5 +248,8 @@ public record Day(
         List<Integer> givenUpShards = givenUpShards();
         List<Rise> orderedRises = orderedRises();
         boolean offloaded = offloaded();
+
+        @Nullable
+        Publication cutOff = cutOff();
     }
 }

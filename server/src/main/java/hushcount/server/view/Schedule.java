@@ -160,6 +160,14 @@ public record Schedule(
                 .collect(Collectors.toSet());
     }
 
+    /** The ends that were cut off the days which the nodes keep. */
+    public List<Publication> cutOffEnds() {
+        return days.stream()
+                .filter(day -> day.number() >= firstRetainedDay && !day.offloaded())
+                .flatMap(day -> Stream.ofNullable(day.cutOff()))
+                .toList();
+    }
+
     /** Files of earlier days are to be deleted. */
     public int firstStoredDay() {
         return days.isEmpty()

@@ -233,6 +233,18 @@ final class CounterCluster extends StagedViews implements AutoCloseable {
     }
 
     /** Before counting has resumed. */
+    /** Abandons the day, and lets it end with an earlier publication, or with none if that is of the day before. */
+    void cutBackTo(Publication last) {
+        int day = Minutes.day(published.minute());
+        days.put(
+                day,
+                days.get(day)
+                        .closedWith(Minutes.day(last.minute()) == day ? last : null)
+                        .withCutOff(published));
+        published = last;
+        beginAt(Minutes.firstOf(day + 1), 100);
+    }
+
     void abandonAgain() {
         beginAt(nextMinute, 200);
     }

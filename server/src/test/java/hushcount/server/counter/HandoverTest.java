@@ -7,7 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import hushcount.fixtures.Eventually;
 import hushcount.privacy.Parameters;
 import hushcount.server.admin.NodeReport.CounterCopy;
+import hushcount.server.counter.copy.DayOrigins;
+import hushcount.server.peer.Peers;
 import hushcount.server.view.Placement;
+import hushcount.server.view.Publication;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -15,6 +18,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every shard has moved to n3, and the controller goes back to a time when n1 and n2 had them. */
@@ -85,6 +89,35 @@ class HandoverTest {
                     () -> !cluster.service("n3").report().isEmpty());
             cluster.place(EARLIER);
             Eventually.await("n3 has deleted its copies", () -> hasNothing(cluster, "n3"));
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1437, false", "1437, true", "1439, false", "1439, true"})
+    void anEndThatWasCutOffReachesTheHoldersOnceItsNodeIsBack(int lastSaved, boolean hasMoved) {
+        try (var cluster = new CounterCluster(root, 7, Parameters.DEFAULT, MIDNIGHT + 1435, "n1", "n2", "n3")) {
+            cluster.playThrough(MIDNIGHT + lastSaved);
+            cluster.awaitWhole();
+            Publication saved = cluster.current().progress().published();
+            cluster.stop("n1");
+            cluster.playThrough(MIDNIGHT + lastSaved + 1);
+            cluster.awaitWhole();
+            Publication cutOff = cluster.current().progress().published();
+            cluster.stop("n2");
+            cluster.stop("n3");
+            cluster.cutBackTo(saved);
+            cluster.start("n1");
+            if (hasMoved) {
+                cluster.place(Placement.on(List.of("n1")));
+            }
+
+            cluster.start("n3");
+            Peers leader = cluster.network.join("leader");
+            Eventually.await(
+                    "n1 has the end",
+                    () -> IntStream.range(0, CounterCluster.SHARDS)
+                            .allMatch(shard -> DayOrigins.areEnoughReaching(leader, List.of("n1"), shard, cutOff)
+                                    .join()));
         }
     }
 

@@ -103,6 +103,10 @@ class ObjectStoreIT {
     @Test
     void oldDaysLeaveTheNodesAndReadTheSame() throws IOException {
         store.turnVersioningOn();
+        // All that 4.0.0 leaves of an expired day.
+        String remnant = "days/2026-03-01.0123456789ab.2359.closed.plan";
+        store.bucket.put(remnant, new byte[1]);
+        store.bucket.delete(remnant);
         try (Drill drill = start(3, "store.local_days = 1\n")) {
             drill.playMinute();
             drill.playMinute();
@@ -135,6 +139,7 @@ class ObjectStoreIT {
                     "the expired day is deleted",
                     _ -> !store.hasVersionOf("counts/2026-03-05") && !store.hasVersionOf("days/2026-03-05"));
             assertThat(store.names("days/2026-03-06")).hasSize(2);
+            assertThat(store.hasVersionOf(remnant)).isFalse();
         }
     }
 

@@ -51,11 +51,14 @@ public final class RosterKeeper {
     /** Five seconds, in which the nodes that a lone founder has forgotten make several offers. */
     private static final int ROUNDS_BEFORE_FOUNDING = 25;
 
+    private static final int ROUNDS_PER_INTRODUCTION = 10;
+
     /** @param roster null until the node has said that it wants that version */
     private record Offer(long version, @Nullable Roster roster) {}
 
     private final Path file;
     private final Peers peers;
+    private final NodeAddress self;
     private final List<NodeAddress> seeds;
     private final AddressBook addressBook;
     private final Set<String> answered = ConcurrentHashMap.newKeySet();
@@ -72,6 +75,7 @@ public final class RosterKeeper {
     public RosterKeeper(NodeConfig config, Path file, Peers peers, AddressBook addressBook) throws IOException {
         this.file = file;
         this.peers = peers;
+        self = config.self();
         this.seeds = config.seeds();
         this.addressBook = addressBook;
         secondCluster = new SecondCluster(peers.self(), file.resolveSibling("superseded"));
@@ -203,6 +207,10 @@ public final class RosterKeeper {
                     .toList();
             asked.add(others.get(Math.floorMod(nextOther++, others.size())).id());
         }
+        if (rounds.get() % ROUNDS_PER_INTRODUCTION == 0
+                && firstRoster.node(self.id()).isEmpty()) {
+            asked.forEach(this::introduceSelfTo);
+        }
         for (String node : asked) {
             if (asking.add(node)) {
                 var _ = peers.call(Peers.Lane.CONTROL, node, PeerMethod.ROSTER, Json.write(roster.version()), TIMEOUT)
@@ -211,6 +219,11 @@ public final class RosterKeeper {
                         .whenComplete((_, _) -> asking.remove(node));
             }
         }
+    }
+
+    /** For {@link ForgottenNodes}. */
+    private void introduceSelfTo(String node) {
+        var _ = peers.call(Peers.Lane.CONTROL, node, PeerMethod.INTRODUCE, Json.write(self), TIMEOUT);
     }
 
     void offerTo(String node) {

@@ -10,6 +10,7 @@ import hushcount.server.control.placement.NodePool;
 import hushcount.server.control.placement.Placements;
 import hushcount.server.control.release.Agreement;
 import hushcount.server.control.release.Calendar;
+import hushcount.server.control.release.CutOffEnds;
 import hushcount.server.control.release.GivenUpShards;
 import hushcount.server.control.reports.NodeReports;
 import hushcount.server.control.state.ControllerState;
@@ -418,7 +419,7 @@ public record Administration(
         Map<String, String> withLoss = new HashMap<>(answer);
         withLoss.put("lost_after", Minutes.format(kept.minute()));
         return new Decision(
-                Calendar.abandon(saved, last, usable),
+                CutOffEnds.note(state, Calendar.abandon(saved, last, usable)),
                 "abandon-day " + named + ", losing the releases after " + Minutes.format(kept.minute()),
                 withLoss);
     }

@@ -25,7 +25,8 @@ public record ClosedDay(Day day, int firstMinute) {
     public ClosedDay {
         day = day.orWith(day.counterShards(), firstMinute)
                 .withGivenUp(List.of())
-                .withOffloaded(false);
+                .withOffloaded(false)
+                .withCutOff(null);
     }
 
     public ClosedDay(Day day) {

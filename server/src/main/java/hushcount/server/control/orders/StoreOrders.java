@@ -5,6 +5,7 @@ import hushcount.server.admin.DayRuns;
 import hushcount.server.admin.NodeReport;
 import hushcount.server.admin.Refusal;
 import hushcount.server.control.orders.Administration.Decision;
+import hushcount.server.control.release.CutOffEnds;
 import hushcount.server.control.reports.NodeReports;
 import hushcount.server.control.state.ControllerState;
 import hushcount.server.settings.Settings;
@@ -75,8 +76,10 @@ public record StoreOrders(ControllerState state, NodeReports nodeReports) {
                     "The nodes may have more of " + name
                             + " than this backup. Bring the silent ones back or drain them, end any halt, and restore again.");
         }
-        ControllerState next = state.with(old.with(backup.day())
-                .with(old.lost().and(LostDays.between(longer.number(), longer.number() + 1))));
+        ControllerState next = CutOffEnds.note(
+                state,
+                state.with(old.with(backup.day())
+                        .with(old.lost().and(LostDays.between(longer.number(), longer.number() + 1)))));
         return new Decision(
                 Objects.equals(state.progress().published(), longer.closing())
                         ? next.with(state.progress().endingAt(backup.closing()))

@@ -27,7 +27,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.IntFunction;
@@ -41,7 +40,7 @@ public final class Backups {
     private static final int VERSION = 1;
     private static final String KIND = "counter-restore";
     private static final Duration FOR_RESTORE = Duration.ofSeconds(30);
-    private static final Duration FOR_HEADERS = Duration.ofSeconds(10);
+
     private static final Duration FOR_EACH_MEBIBYTE = Duration.ofSeconds(1);
 
     private final Path scratch;
@@ -111,23 +110,12 @@ public final class Backups {
 
     /** Whether two holders that stay with the shard have an archive that reaches a publication, which the view need not know. */
     public boolean reaches(View view, int shard, Publication closing) {
-        List<String> staying = staying(view, shard);
-        AtomicInteger awaited = new AtomicInteger(enoughOf(staying));
-        CompletableFuture<Boolean> found = new CompletableFuture<>();
-        CompletableFuture<?>[] asked = staying.stream()
-                .map(holder -> DayOrigins.ask(peers, holder, shard, closing, FOR_HEADERS)
-                        .thenRun(() -> {
-                            if (awaited.decrementAndGet() == 0) {
-                                found.complete(true);
-                            }
-                        }))
-                .toArray(CompletableFuture[]::new);
-        var _ = CompletableFuture.allOf(asked).whenComplete((_, _) -> found.complete(false));
-        return found.join();
+        return DayOrigins.areEnoughReaching(peers, staying(view, shard), shard, closing)
+                .join();
     }
 
     /** As for a release, one node's death must cost nothing, and one node's silence must stop nothing. */
-    private static int enoughOf(List<String> holders) {
+    static int enoughOf(List<String> holders) {
         return Math.min(2, holders.size());
     }
 

@@ -9,9 +9,11 @@ import hushcount.server.view.Publication;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 
 /**
@@ -22,6 +24,8 @@ public final class DayOrigins {
     /** Every day has this counter shard. */
     public static final int SHARD = 0;
 
+    private static final Duration FOR_HEADERS = Duration.ofSeconds(10);
+
     private record Question(int shard, Publication closing) {}
 
     private DayOrigins() {}
@@ -31,6 +35,22 @@ public final class DayOrigins {
         byte[] question = Json.write(new Question(shard, closing));
         return peers.call(Peers.Lane.READS, holder, PeerMethod.DAY_ORIGIN, question, timeout)
                 .thenApply(answer -> Json.read(answer, Integer.class));
+    }
+
+    /** Whether two of those holders have an archive that reaches a publication. It never fails. */
+    public static CompletableFuture<Boolean> areEnoughReaching(
+            Peers peers, List<String> holders, int shard, Publication closing) {
+        AtomicInteger awaited = new AtomicInteger(Backups.enoughOf(holders));
+        CompletableFuture<Boolean> found = new CompletableFuture<>();
+        CompletableFuture<?>[] asked = holders.stream()
+                .map(holder -> ask(peers, holder, shard, closing, FOR_HEADERS).thenRun(() -> {
+                    if (awaited.decrementAndGet() == 0) {
+                        found.complete(true);
+                    }
+                }))
+                .toArray(CompletableFuture[]::new);
+        var _ = CompletableFuture.allOf(asked).whenComplete((_, _) -> found.complete(false));
+        return found;
     }
 
     public static void serve(Peers peers, IntFunction<Optional<ShardStore>> stores, Executor threads) {

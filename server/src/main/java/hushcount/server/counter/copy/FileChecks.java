@@ -8,7 +8,6 @@ import hushcount.server.counter.file.DayLog;
 import hushcount.server.counter.file.KeyHasher;
 import hushcount.server.counter.file.Section;
 import hushcount.server.counter.tally.Audit;
-import hushcount.server.view.Day;
 import hushcount.server.view.Publication;
 import hushcount.server.view.View;
 import java.io.IOException;
@@ -28,7 +27,8 @@ final class FileChecks {
         try (Archive archive = Archive.open(file)) {
             Commit commit = archive.contents().commit();
             int day = commit.identity().day();
-            Optional<Publication> closing = view.schedule().day(day).map(Day::closing);
+            Optional<Publication> closing =
+                    view.schedule().day(day).map(known -> known.closing() == null ? known.cutOff() : known.closing());
             if (closing.isEmpty() || Match.of(commit, closing.get()) != Match.SAME) {
 
                 throw new DamageException("it is not what this cluster published on a closed day");

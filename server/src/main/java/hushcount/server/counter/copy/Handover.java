@@ -5,6 +5,7 @@ import hushcount.server.counter.file.Archive;
 import hushcount.server.counter.file.DamageException;
 import hushcount.server.store.Directories;
 import hushcount.server.view.Day;
+import hushcount.server.view.Publication;
 import hushcount.server.view.View;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -12,13 +13,14 @@ import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * A controller that was rolled back may have forgotten a move, and lists nodes that have since deleted the shard. The node
- * to which it moved gives them its closed days back. So it does with a day that was given up, which no move waits for. For one
- * thread.
+ * to which it moved gives them its closed days back. So it does with a day that was given up, which no move waits for, and with
+ * the end that was cut off a day while this node was away. For one thread.
  */
 public final class Handover {
     private static final Logger LOG = LoggerFactory.getLogger(Handover.class);
@@ -27,6 +29,9 @@ public final class Handover {
     private final PeerFiles peerFiles;
     private final Backups backups;
     private final Set<Path> unfit = new HashSet<>();
+
+    /** The files that end before what was cut off their days. */
+    private final Set<Path> tooShort = new HashSet<>();
 
     public Handover(Path scratch, PeerFiles peerFiles, Backups backups) {
         this.scratch = scratch;
@@ -51,13 +56,27 @@ public final class Handover {
                         day.number() <= allThroughDay || day.givenUpShards().contains(shard))
                 .map(Day::number)
                 .filter(day -> day >= view.schedule().firstRetainedDay())
-                .filter(day -> Files.exists(folder.archive(day)) || Files.exists(folder.log(day)))
+                .filter(day -> hasFile(folder, day))
                 .toList();
+    }
+
+    /** The cut-off ends of the days of which a shard's folder has a file. */
+    public static List<Publication> cutOffEnds(View view, int shard, ShardDirectory folder) {
+        return view.schedule().cutOffEnds().stream()
+                .filter(end -> shard < end.counterShards() && hasFile(folder, Minutes.day(end.minute())))
+                .toList();
+    }
+
+    private static boolean hasFile(ShardDirectory folder, int day) {
+        return Files.exists(folder.archive(day)) || Files.exists(folder.log(day));
     }
 
     /** Offers what no holder has, and returns whether each has all of it. The holders repair themselves from one another. */
     public boolean advance(View view, int shard, ShardDirectory folder) throws IOException {
         boolean done = true;
+        for (Publication end : cutOffEnds(view, shard, folder)) {
+            done &= passOn(view, shard, folder, end);
+        }
         for (int day : daysInDoubt(view, shard, folder)) {
             List<String> staying = view.topology().counters().get(shard).target();
             long having = staying.stream()
@@ -65,17 +84,46 @@ public final class Handover {
                     .count();
             done &= having == staying.size();
             if (having == 0 && !unfit.contains(folder.archive(day))) {
-                offer(view, shard, folder, day);
+                offer(view, shard, folder, day, null);
             }
         }
         return done;
     }
 
-    private void offer(View view, int shard, ShardDirectory folder, int day) throws IOException {
+    /** For a shard that this node still holds. A day that is in memory is about to be archived. */
+    public void passOnCutOffEnds(View view, ShardCopy copy) throws IOException {
+        ShardStore store = copy.store();
+        for (Publication end : cutOffEnds(view, store.shard(), store.directory)) {
+            int day = Minutes.day(end.minute());
+            if (copy.isPast(day) && store.live(day) == null) {
+                passOn(view, store.shard(), store.directory, end);
+            }
+        }
+    }
+
+    /** Returns whether this node's file is of no more use for that end. */
+    private boolean passOn(View view, int shard, ShardDirectory folder, Publication end) throws IOException {
+        int day = Minutes.day(end.minute());
+        Path name = folder.archive(day);
+        if (tooShort.contains(name) || unfit.contains(name) || backups.reaches(view, shard, end)) {
+            return true;
+        }
+        offer(view, shard, folder, day, end);
+        return false;
+    }
+
+    /** @param end if there is one, the file is offered only if it reaches that */
+    private void offer(View view, int shard, ShardDirectory folder, int day, @Nullable Publication end)
+            throws IOException {
         try {
+            List<String> staying = view.topology().counters().get(shard).target();
             // Before the work of making an archive, which silent holders would waste each time.
-            peerFiles.withAnyHolder(view.topology().counters().get(shard).target(), shard, _ -> {});
+            peerFiles.requireHolders(staying, shard, end == null ? 1 : Backups.enoughOf(staying));
             Path archive = Files.exists(folder.archive(day)) ? folder.archive(day) : archiveOf(folder.log(day));
+            if (end != null && !reaches(archive, end)) {
+                tooShort.add(folder.archive(day));
+                return;
+            }
             backups.restore(view, day, shard, out -> Files.copy(archive, out));
             LOG.info("Gave counter shard {} of {} back to its holders", shard, Minutes.formatDay(day));
         } catch (DamageException | InternalError e) {
@@ -85,6 +133,12 @@ public final class Handover {
             LOG.debug("Counter shard {} was not given back this time", shard, e);
         } finally {
             Directories.deleteTree(scratch);
+        }
+    }
+
+    private static boolean reaches(Path file, Publication end) throws IOException {
+        try (Archive archive = Archive.open(file)) {
+            return Match.of(archive.contents().commit(), end) == Match.SAME;
         }
     }
 

@@ -23,9 +23,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -153,6 +155,17 @@ public final class PeerFiles {
     /** Tries the nodes that answer and have the shard open, until one serves. */
     void withAnyHolder(List<String> nodes, int shard, Errand errand) throws IOException {
         withAnyOffer(nodes, name(shard, NOTHING, 0), errand);
+    }
+
+    /** Returns as soon as so many of the nodes have answered that they have the shard open. */
+    void requireHolders(List<String> nodes, int shard, int least) throws IOException {
+        Set<String> answered = new HashSet<>();
+        withAnyHolder(nodes, shard, node -> {
+            answered.add(node);
+            if (answered.size() < least) {
+                throw new IOException("too few others answer");
+            }
+        });
     }
 
     /** What a day's archive would replace. */

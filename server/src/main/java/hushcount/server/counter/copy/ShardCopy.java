@@ -198,7 +198,8 @@ public final class ShardCopy {
                                 day.number() >= view.schedule().firstRetainedDay() && !missing.contains(day.number())),
                 missing.stream().anyMatch(store::isDamaged),
                 store.archivedDays().tailSet(view.schedule().firstRetainedDay()).stream()
-                        .anyMatch(day -> view.newestOf(day).isEmpty()),
+                        .anyMatch(day -> view.newestOf(day).isEmpty()
+                                && view.schedule().day(day).map(Day::cutOff).isEmpty()),
                 store.lacksDisk() && !(current && missing.isEmpty()),
                 trouble == null ? store.trouble() : trouble);
     }

@@ -13,6 +13,7 @@ import hushcount.server.control.release.Retention;
 import hushcount.server.control.state.ControllerState;
 import hushcount.server.identity.Genesis;
 import hushcount.server.view.Day;
+import hushcount.server.view.Schedule;
 import hushcount.server.view.View;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -31,11 +32,13 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Random lives of a store's folder, with losses, rollbacks, rehearsals and a store that fails. No turn of any cluster's chores may lower
+ * Random lives of a store's folder, with losses, rollbacks, rehearsals, moves and a store that fails. No turn of any cluster's chores may lower
  * the last minute that can be recovered of any shard of a day that has not expired.
  */
 class LastCopyTest {
     private static final List<Integer> RETENTIONS = List.of(2, 4, 8);
+
+    private static final int FIRST_SEED_WITH_MOVES = 20;
 
     private record ShardDay(String dayName, int shard) {}
 
@@ -60,7 +63,7 @@ class LastCopyTest {
     private final Map<Checkpoint, ClosedDay> plansSeen = new TreeMap<>();
 
     static LongStream seeds() {
-        return LongStream.range(0, 20);
+        return LongStream.range(0, 28);
     }
 
     @ParameterizedTest
@@ -75,6 +78,9 @@ class LastCopyTest {
         for (int step = 0; step < 60; step++) {
             act();
             noteWhatIsOwed();
+            if (seed >= FIRST_SEED_WITH_MOVES && random.nextInt(4) == 0) {
+                moveStore();
+            }
             if (random.nextInt(3) == 0) {
                 StoringCluster bystander = pick(bystanders);
                 bystander.publishThrough(now - 1);
@@ -117,6 +123,29 @@ class LastCopyTest {
             case 13 -> bucket.objects.remove(DayBackups.LABEL);
             default -> IntStream.range(0, 3).forEach(_ -> damage());
         }
+    }
+
+    /** To a copy of the folder that may lack a day. The former folder is then out of the picture. */
+    private void moveStore() throws IOException {
+        MemoryBucket copy = new MemoryBucket();
+        copy.objects.putAll(bucket.objects);
+        copy.namesWith(Minutes.formatDay(Minutes.day(now) - random.nextInt(4))).forEach(copy.objects::remove);
+        Schedule schedule = live.view().schedule();
+        List<Day> offloaded = schedule.days().stream()
+                .filter(day -> day.offloaded() && day.number() >= schedule.firstRetainedDay())
+                .toList();
+        if (StoreMove.objectionTo(copy, offloaded).isPresent()) {
+            return;
+        }
+        for (Day day : offloaded) {
+            for (int shard = 0; shard < StoringCluster.SHARDS; shard++) {
+                assertThat(StoringCluster.storedMinute(copy, day, shard))
+                        .as("a day that has left the nodes, after a move")
+                        .isEqualTo(StoringCluster.storedMinute(bucket, day, shard));
+            }
+        }
+        bucket.objects.keySet().retainAll(copy.objects.keySet());
+        live.nameAnotherStore();
     }
 
     private void pass(int minutes) {

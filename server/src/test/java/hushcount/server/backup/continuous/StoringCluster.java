@@ -53,6 +53,7 @@ final class StoringCluster {
     private final MemoryBucket bucket;
     private final Random random;
     private final ReleaseMarks marks;
+    private StoreAddress address = ADDRESS;
     private final DayUpload uploads = new DayUpload(this::upload, day -> Json.write(new ClosedDay(day)));
     final ClosedDays closedDays =
             new ClosedDays(uploads, (_, day, offloaded) -> change(day.number(), now -> now.withOffloaded(offloaded)));
@@ -77,14 +78,14 @@ final class StoringCluster {
                 key,
                 SHARDS,
                 List.of(PaperCluster.node(0, 0)),
-                settings(retentionDays, false),
+                settings(ADDRESS, retentionDays, false),
                 List.of(),
                 1L);
     }
 
-    private static Settings settings(int retentionDays, boolean offloads) {
+    private static Settings settings(StoreAddress address, int retentionDays, boolean offloads) {
         return SettingsToml.parse("retention.days = %d\nstore.url = \"%s\"\n%s"
-                .formatted(retentionDays, ADDRESS, offloads ? "store.local_days = 1\n" : ""));
+                .formatted(retentionDays, address, offloads ? "store.local_days = 1\n" : ""));
     }
 
     View view() {
@@ -104,7 +105,12 @@ final class StoringCluster {
     }
 
     void apply(int retentionDays, boolean offloads) {
-        paper.order(new AdminRequest.ApplyConfig(settings(retentionDays, offloads)));
+        paper.order(new AdminRequest.ApplyConfig(settings(address, retentionDays, offloads)));
+    }
+
+    void nameAnotherStore() {
+        address = StoreAddress.parse("s3://counts/" + view().version() + "?region=north");
+        apply(retentionDays(), true);
     }
 
     void publishThrough(int minute) {

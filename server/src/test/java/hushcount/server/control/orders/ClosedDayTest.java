@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import hushcount.fixtures.KnownBug;
 import hushcount.formats.Json;
 import hushcount.formats.Minutes;
 import hushcount.server.admin.AdminRequest;
@@ -426,21 +425,6 @@ class ClosedDayTest {
         cluster.order(new AdminRequest.GiveUpDays());
         assertThat(drainOfADeadNodeEnds()).isFalse();
         assertThat(problems()).anyMatch(problem -> problem.endsWith("admin give-up`"));
-    }
-
-    @Test
-    @KnownBug(ids = "L55", shownBy = "the nodes that can hand days back")
-    void aNodeThatARollbackHasForgottenIsAskedForItsDays() {
-        publishThrough(LAST_OF_DAY);
-        ControllerState survivor = cluster.state;
-        cluster.order(new AdminRequest.AddNode(PaperCluster.node(3, 0)));
-        cluster.settle();
-        assertThat(cluster.state.topology().counters()).anyMatch(shard -> shard.heldBy("n4"));
-        goOnFrom(survivor);
-        cluster.settle();
-        assertThat(cluster.state.topology().roster().node("n4"))
-                .as("the nodes that can hand days back")
-                .isPresent();
     }
 
     private List<String> problems() {

@@ -49,7 +49,7 @@ class StoreOrdersTest {
         cluster.report((_, _) -> List.of());
         restore(stored);
         assertThat(cluster.state.view().standing(FIRST + 1))
-                .isEqualTo(new View.Published(stored.day(), stored.closing()));
+                .isEqualTo(new View.Published(stored.day().withCutOff(whole.closing()), stored.closing()));
         assertThat(cluster.state.view().standing(FIRST + 2)).isEqualTo(View.Unreadable.UNKNOWN);
         assertThat(cluster.state.view().latestKnown()).isFalse();
         assertThat(cluster.state.progress().halted()).isFalse();

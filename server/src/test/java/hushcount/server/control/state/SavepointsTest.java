@@ -4,17 +4,21 @@ import static hushcount.server.control.PaperCluster.FIRST_MINUTE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import hushcount.fixtures.KnownBug;
 import hushcount.formats.Minutes;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.control.PaperCluster;
 import hushcount.server.control.release.Agreement.Claim;
 import hushcount.server.control.release.Calendar;
+import hushcount.server.control.release.CutOffEnds;
 import hushcount.server.view.View;
 import hushcount.server.view.View.Unreadable;
 import java.time.LocalDate;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -56,13 +60,16 @@ class SavepointsTest {
     }
 
     @Test
-    @KnownBug(ids = "L29", shownBy = "the last release, once its nodes are back")
     void theLastReleaseReturnsWithTheNodesThatHadSavedIt() {
         abandonAfter(FIRST_MINUTE + 30, 1, TWO);
-        cluster.down.clear();
-        cluster.unsavedMinutes = 0;
-        cluster.restarted = false;
-        cluster.settle();
+        Set<Integer> lacking = new HashSet<>(Set.of(47));
+        CutOffEnds ends = new CutOffEnds((_, shard, _) -> CompletableFuture.completedFuture(!lacking.contains(shard)));
+        LongStream.of(0, 1)
+                .forEach(millis ->
+                        assertThat(ends.bringBack(cluster.state, millis)).isEmpty());
+        lacking.clear();
+        LongStream.of(60_000, 60_001)
+                .forEach(millis -> ends.bringBack(cluster.state, millis).ifPresent(cluster::commit));
         assertThat(standing(FIRST_MINUTE + 30))
                 .as("the last release, once its nodes are back")
                 .isInstanceOf(View.Published.class);
