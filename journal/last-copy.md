@@ -16,7 +16,7 @@ A rehearsed restore has the live cluster's id, keys and settings, and runs the s
 | **A random name in the controller's state, and claims with rising generations** | Chosen. No claim is replaced, so a late write undoes nothing. |
 
 A cluster loses its name when it is created again, rolled back or abandoned as a copy, since each may be a second one. It takes an unused folder unasked, and one of 4.0.0
-that holds a day which it has counted itself. The order to take over names the generation that it replaces, so repeating it takes nothing back.
+when it finalizes its upgrade, or if that holds a day which it has counted itself. The order to take over names the generation that it replaces, so repeating it takes nothing back.
 Below level 5 there is no name, and the label alone decides.
 
 ## Who deletes
@@ -46,4 +46,4 @@ read assume one last release. Cutting the day back changes none of them, and `Sa
 | Sizes prove a copy (L214) | 3 |
 | A copy need not have the shards that were given up (L215) | 15 |
 
-The first version missed L212 and L214. It restored only plans that were still in the store, and spread its damage over all days.
+The first version missed L212 and L214. It restored only plans that were still in the store, and spread its damage over all days. Eight further seeds also move the store, to a copy that may lack a day.

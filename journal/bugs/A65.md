@@ -12,3 +12,19 @@ The lost cluster's earlier days cannot be named, since nothing knows them. The b
 **Cost.** None.
 
 **Test.** `ControllerBackupTest.withoutABackupTheLostClusterIsStillNotSaidToHavePublishedNothing`.
+
+## What is left: a wrong order
+
+Without a store, a wrong `begin`, `declare-moved` or date for `abandon-day` spends a second budget, and the budget does not show it. The audit log has the order.
+
+Each order exists for a question that the cluster cannot answer. Copies of stopped folders are the same bytes whether or not the originals ran on, and unused folders are the same whether or not a lost cluster ran today.
+Whatever outlives the loss is already asked: a spared node, a witness or a store halts the cluster despite the order, and so does a restored backup that has the day under another secret.
+
+| Option | Verdict |
+|---|---|
+| Remove the orders | Every move of all folders, and every first start from a join secret, would cost the rest of the day. |
+| List the day as unrecorded after each such order | The budget would call itself incomplete for ever after each right use, so the mark would say nothing. |
+| Keep a record in the operator's folder | It knows nothing of releases, and is copied and put back like the others. |
+| Let readers report the newest minute that they have seen | Any analyst's token could then halt the cluster, and the report would mostly come after the second release. |
+
+`ControllerLeaderTest.norDoOldCopiesThatAreWronglyDeclaredMoved` is the expected failure.

@@ -8,6 +8,6 @@
 
 **Fix.** A restore cuts the day back to the store's checkpoint if the store has a shard, read back, that no node can have, and the surviving archives confirm the checkpoint. The logs stay until a checkpoint has every shard. See [the design](../last-copy.md).
 
-**Cost.** The minutes that are cut off give 503 in the surviving shards too, so more than 10 need `--day`. The dead nodes must be draining. If one returns after all, only a backup of the longer day brings those minutes back, as in L29.
+**Cost.** The minutes that are cut off give 503 in the surviving shards too, so more than 10 need `--day`. The dead nodes must be draining. If one returns before it is removed, those minutes [come back](L29.md).
 
 **Tests.** `StoreOrdersTest`, `ObjectStoreIT.aStoreThatIsOneReleaseBehindGivesBackTheRestOfALostShard`.

@@ -4,6 +4,16 @@
 
 **Cause.** A release does not wait for its mark in the store, and events have none. So disks that go back by less than the store has heard look like a power cut.
 
-**Not tried.** Waiting for the mark would close the gap for releases, but every outage of the store would then stop them. It would do nothing for the open minute's events.
+**Why no fix keeps the other promises.** Take two runs that agree up to a moment at which the disks are imaged. In the first, the power then fails for ten minutes. In the second, the store is out of reach for those minutes,
+the cluster publishes on, and the images are put back. Both now start with the same disks, the same store and the same clocks. The first must publish those minutes, and the second must not. Any rule gives both the same answer.
+
+| Option | Verdict |
+|---|---|
+| Publish only once the store has the mark | Removes the second run, but every outage of the store stops the releases. The manual promises the opposite, and `ObjectStoreIT.aSilentStoreHoldsReleasesBackOnlyAfterAPowerCut` holds it. |
+| Wait for the mark only while the store answers | Leaves the second run as it is. The mark is already sent when a release is agreed, before anyone can read it. |
+| Let the store grant minutes ahead, and halt on a start that finds some unused | Halts the first run too, so every power cut costs a day. |
+| Note on the disks that the store is behind | The note goes back with them. |
+
+No option helps the open minute's events, short of writing each batch to the store. What limits the harm is the new salt: a second release costs a second budget, and shows no exact difference.
 
 **Test.** `ControllerLeaderTest.norDoTheyIfTheStoreHadYetToHearOfTheMinute`, which is expected to fail.

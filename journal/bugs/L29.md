@@ -12,6 +12,12 @@ though a running node had all but the last on disk. It happened also when no dis
 If a ledger has lost its majority, the day ends at the newest earlier publication that the surviving copies have (`Savepoints`), and the order says so.
 It also waits for copies that are still reading their checkpoints.
 
-**Cost.** The controller keeps two more publications. In the second case the unsaved releases give 404 or 503, also if a lost node that had them returns; a backup can still bring them back.
+**Second fix.** The releases that were cut off stayed unreadable when their nodes returned, since their digests were gone. The day's record now keeps its old end. A node whose file reaches it hands that to the shard's holders,
+also if the shard has moved away meanwhile. Once two holders of every shard have it, the day gets its end back (`CutOffEnds`). The same holds for a day that a restore has [cut back](L210.md).
 
-**Tests.** `SavepointsTest`.
+**Rejected.** Giving the end back as soon as one node has it would need no handover. But the shorter archives then stop serving, so that node's second death would cost the whole day.
+
+**Cost.** The controller keeps two more publications, and one for each day that is cut back. Its leader asks about such a day every 5 s. Until a node returns, those minutes give 404 or 503, and streams pass them.
+A node that has been removed gives nothing back, and an abandonment below level 5 keeps no digests.
+
+**Tests.** `SavepointsTest`, and `HandoverTest.anEndThatWasCutOffReachesTheHoldersOnceItsNodeIsBack`.

@@ -8,6 +8,6 @@
 
 **Fix.** Restored settings that name no store keep the present one. Only `config apply`, which checks the days, removes a store.
 
-**Cost.** After such a recovery the cluster writes to that store until the operator removes it again. Restored settings that name another store are still taken unchecked.
+**Cost.** After such a recovery the cluster writes to that store until the operator removes it again. If restored settings name another store, `recover` [restores from both](O423.md).
 
 **Test.** `StoreOrdersTest.restoredSettingsThatNameNoStoreKeepThePresentOne`.

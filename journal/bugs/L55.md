@@ -10,6 +10,9 @@
 
 **Cost.** Such a folder stays while one of its holders is down, and those days give 503 until the first holder is up.
 
-**What is left.** A node that was added in the lost history is not in the roster, so it gives nothing back.
+**Second fix.** A node that was added in the lost history is not in the roster, so it gave nothing back, and nothing named it. An added node that is not served now tells the controller its address (`ForgottenNodes`).
+`status` gives the order that lets it in again, and `recover` offers that before the abandonment. It then hands its days back like any member.
 
-**Test.** `HandoverTest`.
+**Rejected.** Letting it in unasked. The lost history may also have revoked it, and a member learns every day's secret.
+
+**Test.** `HandoverTest`, and `ReturningNodesIT`. That replaces an expected failure in `ClosedDayTest`, which demanded that the controller list such a node without hearing from it, and without the operator's word.

@@ -13,3 +13,6 @@
 **The second case's script** revokes the token after a recovery that does not confirm `take-over-store`. Since A211 such a cluster stores nothing, and `status` says so. It was run with that step added.
 
 **Tests.** `StoreCareTest.noControllersFileReplacesANewerOneOrAnotherWriters`.
+
+**The same by hand.** `admin backup` also wrote `TIME.controller` under one name, so a backup between a second abandonment of a day and the restore lost the revocations. A note beside the file now has a hash of its newest action.
+If the cluster's audit log lacks that, the file is kept under a longer name, and a restore merges it (`ControllerFileKeeper`). A file without a note, as 4.0.0 wrote it, is kept once. `RecoverIT.aBackupBetweenTheAbandonmentAndTheRestoreLosesNoRevocation` tests it.

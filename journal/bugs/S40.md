@@ -13,6 +13,15 @@ listens there, and the roster then names a time before which that id's certifica
 
 Until the restore the old certificate works, as revoked tokens do: nothing in the cluster knows of the revocation before then.
 
+**Third fix.** A store has heard of every revocation, but only in a file that nodes cannot open. It now also holds an empty object for each revoked token, named by a hash with the cluster's secret (`RevocationMarks`).
+The leader reads those even while it is halted or may not write, and revokes such a token again. That needs no order, and works after a rollback that nothing else shows.
+
+**What cannot be fixed.** Without a store, disks from before a revocation are the same bytes whether or not it followed. So the cluster can only refuse all tokens or none. A new cluster refuses all.
+After a rollback that would stop every read of a published minute, for any halt that copied folders cause, and still miss the rollbacks that are not seen.
+
+**What is left with a store.** The seconds until it answers. Certificates and join secrets have no marks. Operators' tokens are left to the restore, since it takes one, and the successor of a revoked one is only in the sealed file.
+`RevocationsTest.aRollbackRevivesNoToken` is the expected failure, and `ObjectStoreIT.aRevokedTokenEndsAgainWithoutARestore` tests the marks.
+
 **Failed attempt.** The restore was made to drain every such member, and run in the controller's tests with three nodes. With one revoked it left two nodes, and with two it left one, and `status` showed no problem.
 One disk would then hold all that is acknowledged, which is worse. What was kept is that the drain no longer waits for as many nodes as the backup had.
 
