@@ -15,6 +15,6 @@ Between a day's restore and the end of the command, the day lacks its edition. E
 
 **Tests.** `RestoredEditionsIT`, `CatalogueShelfTest`, and `HistoryTest.aMergedFileReadsAsItsBaseAndHasTheEditionsOfBoth`.
 
-**What cannot be fixed.** If an edition is gone for good, by `catalogue remove` or under 4.0.0, and no track can stand in, a key in full that it lacked reads about 0. The counters hold the same for it as for a key that nobody played, and privacy demands that they answer as for one with a few plays.
+**What cannot be fixed.** If an edition is gone for good, by `catalogue remove` or under 4.0.0, and no track can stand in, a key in full that it lacked reads about 0 to a token that sees ahead. Others are refused. The counters hold the same for it as for a key that nobody played, and privacy demands that they answer as for one with a few plays.
 Refusing all keys that the day did not list would end the wrong zero, but would also take away every small published value of those days, which must stay readable.
 `RestoredEditionsIT.withoutTracksEitherItIsNotSaidToHaveNoPlays` is the expected failure.

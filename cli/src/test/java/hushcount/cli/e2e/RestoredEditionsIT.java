@@ -98,7 +98,11 @@ class RestoredEditionsIT {
         try (Drill drill = new Drill(work, 1, SETTINGS, MIDNIGHT.minus(ofHours(2)))) {
             countAndBackUp(drill);
             drill.run("admin", "catalogue", "remove").ok();
-            assertThat(drill.api(Role.ANALYST)
+            String seesAhead = drill.run("admin", "token", "create", "ahead", "--role", "analyst", "--see-ahead")
+                    .ok()
+                    .strip();
+            assertThat(drill.cluster
+                            .api(drill.node("n1"), seesAhead)
                             .read("/v1/counts?album=Late&region=US&minute=2026-03-06")
                             .json()
                             .path("count")
