@@ -232,7 +232,6 @@ final class CounterCluster extends StagedViews implements AutoCloseable {
         beginAt(Minutes.firstOf(Minutes.day(nextMinute) + 1), 100);
     }
 
-    /** Before counting has resumed. */
     /** Abandons the day, and lets it end with an earlier publication, or with none if that is of the day before. */
     void cutBackTo(Publication last) {
         int day = Minutes.day(published.minute());
@@ -245,6 +244,7 @@ final class CounterCluster extends StagedViews implements AutoCloseable {
         beginAt(Minutes.firstOf(day + 1), 100);
     }
 
+    /** Before counting has resumed. */
     void abandonAgain() {
         beginAt(nextMinute, 200);
     }
