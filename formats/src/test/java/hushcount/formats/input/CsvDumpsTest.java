@@ -128,7 +128,7 @@ class CsvDumpsTest {
     void aQuotedCommaHidesNoHeaderAfterItsRow() {
         String first = "event_id,note,time,user,track,region\ne,\"Hello, World\",@,u";
         assertThatIOException()
-                .isThrownBy(() -> tracks(PLAIN, first + "event_id,note,time,user,region,track\ne,n,@,u,US,b"))
+                .isThrownBy(() -> tracks(PLAIN, first + "event_id,user,time,note,region,track\ne,u,@,n,US,b"))
                 .withMessageContaining("another header");
     }
 
