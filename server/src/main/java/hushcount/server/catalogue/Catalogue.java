@@ -18,7 +18,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -80,6 +81,10 @@ public final class Catalogue {
         /** The length of each index. */
         int places() {
             return rows + (history == null ? 0 : history.formerRows());
+        }
+
+        int earlierEditions() {
+            return history == null ? 0 : history.earlierEditions();
         }
 
         List<String> indexed() {
@@ -150,7 +155,7 @@ public final class Catalogue {
         this.storedDetails = storedDetails;
         edition = new History.Edition(id, summary.rows, summary.columns);
         History.Size past = summary.history;
-        editionNumber = past == null ? 0 : past.earlierEditions();
+        editionNumber = summary.earlierEditions();
         history = past == null ? null : new History(file, firstIndex - summary.historyBytes(), summary.places(), past);
         this.file = file;
         this.summary = summary;
@@ -332,13 +337,40 @@ public final class Catalogue {
             return Stream.empty();
         }
         List<Search> searches = searchesFor(wanted);
-        IntStream offsets = searches.stream()
-                .map(search -> find(search.index, search.value).map(place -> (int) entry(search.index, place)))
-                .reduce(IntStream::concat)
-                .orElseThrow();
+        IntStream offsets =
+                searches.stream().map(this::offsetsOf).reduce(IntStream::concat).orElseThrow();
         return (searches.size() > 1 ? offsets.sorted().distinct() : offsets)
                 .filter(offset -> isFirstOfItem(offset, wanted))
                 .mapToObj(offset -> rowAt(offset).item);
+    }
+
+    /** An earlier edition starts with the former rows, so that it finds its first one at once even if a whole label's have changed. */
+    private IntStream offsetsOf(Search search) {
+        Matches matches = matchesOf(search);
+        return editionNumber == summary.earlierEditions()
+                ? matches.present
+                : IntStream.concat(matches.former, matches.present);
+    }
+
+    /** The offsets of the rows with a value's hash: those of the file's own edition, and those that only earlier ones have. */
+    private record Matches(IntStream present, IntStream former) {}
+
+    /** Former rows come last in the file, and so among the places of one hash. */
+    private Matches matchesOf(Search search) {
+        int hash = hash(search.value.getBytes(UTF_8));
+        int start = firstAtLeast(search.index, hash);
+        int end = hash == Integer.MAX_VALUE ? places() : firstAtLeast(search.index, hash + 1);
+        IntUnaryOperator offsetAt = place -> (int) entry(search.index, place);
+        int firstFormer = history == null ? end : firstWhere(place -> isFormer(offsetAt.applyAsInt(place)), start, end);
+        return new Matches(
+                IntStream.range(start, firstFormer).map(offsetAt),
+                IntStream.range(firstFormer, end).map(offsetAt));
+    }
+
+    private boolean isFormer(int offset) {
+        return find(0, rowAt(offset).item)
+                .anyMatch(place ->
+                        (int) entry(0, place) == offset && rangeAt(place).last() < summary.earlierEditions());
     }
 
     /** The rows with all of these details. If the key names an item, they are that item's only. */
@@ -352,22 +384,13 @@ public final class Catalogue {
         return rowsWith(key, wanted).findAny().isPresent();
     }
 
-    /** This edition's rows with these details that a later one changed or dropped. An index has them after the present rows. */
-    Stream<Row> replacedRowsWith(Map<String, String> wanted, Catalogue present) {
+    /** This edition's rows with these details that a later one changed or dropped. */
+    Stream<Row> replacedRowsWith(Map<String, String> wanted) {
         return searchesFor(wanted).stream()
-                .flatMapToInt(search ->
-                        offsetsFromLast(search).takeWhile(offset -> !present.hasRowAt(offset, rowAt(offset).item)))
+                .flatMapToInt(search -> matchesOf(search).former)
                 .filter(offset -> hasRowAt(offset, rowAt(offset).item))
                 .mapToObj(this::rowAt)
                 .filter(row -> row.has(wanted));
-    }
-
-    private IntStream offsetsFromLast(Search search) {
-        int hash = hash(search.value.getBytes(UTF_8));
-        int end = hash == Integer.MAX_VALUE ? places() : firstAtLeast(search.index, hash + 1);
-        return IntStream.iterate(
-                        end - 1, place -> place >= 0 && hashAt(search.index, place) == hash, place -> place - 1)
-                .map(place -> (int) entry(search.index, place));
     }
 
     private boolean hasRowAt(int offset, String item) {
@@ -380,16 +403,22 @@ public final class Catalogue {
         if (!rows.isEmpty()) {
             return rows;
         }
-        TreeMap<Integer, List<Row>> byLastEdition = new TreeMap<>();
-        find(0, item).forEach(place -> {
-            Row row = rowAt((int) entry(0, place));
-            if (row.item.equals(item)) {
-                byLastEdition
-                        .computeIfAbsent(rangeAt(place).last(), _ -> new ArrayList<>())
-                        .add(row);
-            }
-        });
-        return byLastEdition.isEmpty() ? rows : byLastEdition.lastEntry().getValue();
+        List<Integer> places = placesOf(item).boxed().toList();
+        int lastEdition =
+                places.stream().mapToInt(place -> rangeAt(place).last()).max().orElse(0);
+        return places.stream()
+                .filter(place -> rangeAt(place).last() == lastEdition)
+                .map(this::rowInPlace)
+                .toList();
+    }
+
+    /** The places of an item's rows in the items' index, whichever editions they are in. */
+    IntStream placesOf(String item) {
+        return find(0, item).filter(place -> rowInPlace(place).item.equals(item));
+    }
+
+    Row rowInPlace(int place) {
+        return rowAt((int) entry(0, place));
     }
 
     /** A value to find in one of the indexes. */
@@ -504,12 +533,19 @@ public final class Catalogue {
             low = high + 1;
             high = Math.min(places(), high + step);
         }
+        return firstWhere(place -> hashAt(index, place) >= hash, low, high);
+    }
+
+    /** For a test that holds from some place on. */
+    private static int firstWhere(IntPredicate test, int from, int to) {
+        int low = from;
+        int high = to;
         while (low < high) {
             int middle = (low + high) >>> 1;
-            if (hashAt(index, middle) < hash) {
-                low = middle + 1;
-            } else {
+            if (test.test(middle)) {
                 high = middle;
+            } else {
+                low = middle + 1;
             }
         }
         return low;

@@ -15,7 +15,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongConsumer;
@@ -87,16 +86,9 @@ public final class CatalogueWriter implements Closeable {
         finish(Catalogue.EMPTY, Set.of());
     }
 
-    /**
-     * Takes over from the replaced catalogue the editions that days were counted with. If any are needed, the replaced one is kept
-     * too, since the next day's plan may be frozen with it before this one is stored.
-     */
-    public void finish(Catalogue replaced, Set<String> neededEditions) throws IOException {
-        Set<String> kept = new HashSet<>();
-        if (!neededEditions.isEmpty() && replaced.field().equals(field)) {
-            kept.addAll(neededEditions);
-            kept.add(replaced.id());
-        }
+    /** Takes over from the replaced catalogue what reads of the days that were counted with these editions need. */
+    public void finish(Catalogue replaced, Set<String> countedWith) throws IOException {
+        Set<String> kept = replaced.field().equals(field) ? KeptEditions.of(replaced, countedWith) : Set.of();
         finish(replaced, kept, columns(), HistoryWriter.Past.NONE);
     }
 
@@ -105,7 +97,7 @@ public final class CatalogueWriter implements Closeable {
             throws IOException {
         try (var writer = new CatalogueWriter(path, base.field(), roomCheck)) {
             writer.copyRowsOf(base);
-            writer.finish(other, editions, base.columns(), HistoryWriter.Past.of(base));
+            writer.finish(other, KeptEditions.of(other, editions), base.columns(), HistoryWriter.Past.of(base));
         }
     }
 

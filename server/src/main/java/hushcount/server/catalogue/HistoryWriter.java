@@ -1,5 +1,6 @@
 package hushcount.server.catalogue;
 
+import hushcount.server.admin.Refusal;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -58,6 +59,11 @@ final class HistoryWriter {
                 kept.add(editions.get(number));
             }
             keptBefore[number + 1] = kept.size();
+        }
+        if (kept.size() + past.editions.size() > Character.MAX_VALUE) {
+            throw new Refusal(
+                    413,
+                    "Earlier days need more than 65,535 editions of the catalogue. Removing the stored one first gives them up.");
         }
         firstEditions = new char[itemIndex.length];
         for (int place = 0; place < itemIndex.length; place++) {

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /**
@@ -18,12 +19,18 @@ public final class KeyJudge {
     private static final int MOST_KEPT_BYTES = 1 << 20;
     private static final int BYTES_PER_ANSWER = 512;
 
-    /** Whether all items that an edition counted under some details lie within a scope. */
-    record Question(String edition, Map<String, String> details, Map<String, List<String>> where) {}
+    enum Part {
+        NAMES,
+        EVENTS
+    }
+
+    /** Whether a scope shows that part of the keys which an edition made with some details. */
+    record Question(Part part, String edition, Map<String, String> details, Scope scope) {}
 
     private final Catalogue seen;
     private final Catalogue present;
     private final Scope scope;
+    private final String madeBy;
     private final boolean fromCatalogue;
     private final Optional<Catalogue> edition;
 
@@ -36,6 +43,7 @@ public final class KeyJudge {
      */
     public KeyJudge(Catalogue seen, String madeBy) {
         this.seen = seen;
+        this.madeBy = madeBy;
         present = seen.within(Scope.ALL);
         scope = seen.scope();
         fromCatalogue = !madeBy.isEmpty();
@@ -66,6 +74,12 @@ public final class KeyJudge {
         if (details.isEmpty() || (scope.now().isEmpty() && scopedColumns.isEmpty())) {
             return true;
         }
+        return key.containsKey(present.field())
+                ? hasShownNames(key, details)
+                : remembered(new Question(Part.NAMES, madeBy, details, scope), () -> hasShownNames(key, details));
+    }
+
+    private boolean hasShownNames(Map<String, String> key, Map<String, String> details) {
         boolean hasShownRecord = !fromCatalogue
                 || edition.map(counted -> counted.rowsWith(key, details).anyMatch(row -> isStillShown(row, details)))
                         .orElseGet(() -> seen.hasRowWith(key, details));
@@ -92,15 +106,19 @@ public final class KeyJudge {
         if (key.containsKey(counted.field())) {
             return areStillCovered(counted.rowsWith(key, details), details);
         }
-        Question question = new Question(counted.id(), details, scope.where());
+        // A label may have a million tracks, and only those whose records have changed can have left it.
+        return remembered(
+                new Question(Part.EVENTS, madeBy, details, new Scope(scope.where(), "")),
+                () -> areStillCovered(
+                        namesItsOwner ? counted.replacedRowsWith(details) : counted.rowsWith(key, details), details));
+    }
+
+    private boolean remembered(Question question, BooleanSupplier answer) {
         return present.judged().get(question).orElseGet(() -> {
-            // A label may have a million tracks, and only those whose records have changed can have left it.
-            Stream<Row> inDoubt =
-                    namesItsOwner ? counted.replacedRowsWith(details, present) : counted.rowsWith(key, details);
-            long bytes = BYTES_PER_ANSWER
-                    + (long) Character.BYTES
-                            * details.values().stream().mapToInt(String::length).sum();
-            return present.judged().getOrPut(question, areStillCovered(inDoubt, details), bytes);
+            long characters =
+                    question.details.values().stream().mapToLong(String::length).sum();
+            return present.judged()
+                    .getOrPut(question, answer.getAsBoolean(), BYTES_PER_ANSWER + Character.BYTES * characters);
         });
     }
 

@@ -6,7 +6,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -80,6 +82,58 @@ class HistoryTest {
         for (Catalogue file : List.of(merged, store(List.of(List.of("t0")), merged, all.keySet()))) {
             all.forEach((id, rows) -> assertHolds(file.edition(id).orElseThrow(), rows));
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4})
+    void aCountedItemKeepsItsLastRowsWhicheverEditionsAreDropped(int seed) throws IOException {
+        Random random = new Random(seed);
+        Set<List<String>> rows = new LinkedHashSet<>();
+        Map<String, List<Catalogue.Row>> lastRows = new HashMap<>();
+        Map<String, List<String>> itemsOfCounted = new LinkedHashMap<>();
+        Catalogue present = Catalogue.EMPTY;
+        for (int upload = 0; upload < 60; upload++) {
+            rows.removeIf(_ -> random.nextInt(3) == 0);
+            for (int added = 0; added < 10; added++) {
+                rows.add(List.of("t" + random.nextInt(TRACKS), "", "a" + random.nextInt(3)));
+            }
+            present = store(List.copyOf(rows), present, itemsOfCounted.keySet());
+            present.items()
+                    .map(present::rowsOf)
+                    .forEach(own -> lastRows.put(own.getFirst().item(), own));
+            for (String item :
+                    itemsOfCounted.values().stream().flatMap(List::stream).toList()) {
+                assertThat(present.latestRowsOf(item)).containsExactlyInAnyOrderElementsOf(lastRows.get(item));
+            }
+            itemsOfCounted.keySet().removeIf(_ -> random.nextInt(15) == 0);
+            if (upload % 5 == 0) {
+                itemsOfCounted.put(present.id(), present.items().toList());
+            }
+        }
+    }
+
+    @Test
+    void aCorrectionComesBackWithItsRestoredDayAndGoesWithIt() throws IOException {
+        List<List<String>> others = List.of(List.of("t1"));
+        Catalogue counted = store(List.of(List.of("t0", "Wrong")), Catalogue.EMPTY, Set.of());
+        Catalogue corrected = store(List.of(List.of("t0", "Right")), counted, Set.of(counted.id()));
+        Catalogue withdrawn = store(others, corrected, Set.of(counted.id()));
+
+        Catalogue restored = merge(store(others, Catalogue.EMPTY, Set.of()), withdrawn, Set.of(counted.id()));
+
+        assertThat(restored.latestRowsOf("t0")).isEqualTo(corrected.rowsOf("t0"));
+        assertThat(store(others, restored, Set.of(restored.id())).places()).isOne();
+    }
+
+    @Test
+    void aWithdrawalWithoutACorrectionKeepsNoEdition() throws IOException {
+        Catalogue counted = store(List.of(List.of("t0")), Catalogue.EMPTY, Set.of());
+        Set<String> needed = Set.of(counted.id());
+        Catalogue lastWithIt = store(List.of(List.of("t0"), List.of("t1")), counted, needed);
+        Catalogue withdrawn = store(List.of(List.of("t2")), lastWithIt, needed);
+
+        assertThat(store(List.of(List.of("t3")), withdrawn, needed).edition(lastWithIt.id()))
+                .isEmpty();
     }
 
     @Test

@@ -6,7 +6,6 @@ import static hushcount.cli.e2e.labels.LabelService.fromCatalogue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.cli.api.Api;
-import hushcount.fixtures.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -18,7 +17,6 @@ class WithdrawalIT {
     private static final String TOTAL = "/v1/counts?label=Harbour&minute=2026-03-06T12:04:00Z";
 
     @Test
-    @KnownBug(ids = "S377", shownBy = "the label's total after the withdrawal")
     void aCorrectionOutlastsItsTrack(@TempDir Path work) throws IOException {
         try (LabelService service = new LabelService(work, BY_TRACK + fromCatalogue("label"))) {
             service.store(OWN + "t2,Harbour\n");
