@@ -12,7 +12,7 @@ const MEANINGS = {
   fair: "Its 95% interval lies within 30% of it.",
   rough: "Its 95% interval reaches further than 30% from it.",
   "at least":
-    "This is the count after caps. It leaves out any events that they refused, so quote the interval's lower end.",
+    "It leaves out events that the caps refused, or those of unlisted keys, so quote the interval's lower end.",
   noise: "Noise alone could give this figure.",
   delayed: "Many events arrived late and count in another period than their own, so a rise or fall may be the feed's.",
 };
@@ -28,7 +28,7 @@ export function answerOf(row, column) {
   if (!count) return undefined;
   const figure = estimateOf(row, column) ?? count;
   const { value, low, high } = figure;
-  const saturated = isSaturated(row, column) || isUnmeasured(row, column);
+  const unbounded = isSaturated(row, column) || isUnmeasured(row, column) || row?.listed_only;
   // The mark is about one key's total today. A longer period has its own interval to go by.
   const unconfirmed = row?.unconfirmed && column === "count";
   const reach = Math.max(high - value, value - low) / value;
@@ -36,13 +36,13 @@ export function answerOf(row, column) {
   const grades = [
     [column === "change" && row?.delayed, "delayed"],
     [unconfirmed || !standsClear(figure), "noise"],
-    [saturated, "at least"],
+    [unbounded, "at least"],
     [reach <= GOOD_WITHIN, "good"],
     [reach <= FAIR_WITHIN, "fair"],
   ];
   return {
     value,
-    interval: saturated ? `${formatNumber(Math.max(0, low))} or more` : `${formatNumber(low)} to ${formatNumber(high)}`,
+    interval: unbounded ? `${formatNumber(Math.max(0, low))} or more` : `${formatNumber(low)} to ${formatNumber(high)}`,
     quality: grades.find(([fits]) => fits)?.[1] ?? "rough",
   };
 }

@@ -14,6 +14,7 @@ interface Row {
   refused_percent?: number | null;
   saturated?: boolean | null;
   listed?: boolean;
+  listed_only?: boolean;
   unconfirmed?: boolean;
   delayed?: boolean | null;
   change_since?: string;

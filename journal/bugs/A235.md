@@ -8,6 +8,14 @@
 
 **Fix.** A period has each day's watch, by the named album's record if there is one. Minutes count only on days whose edition had that time.
 
-**Still open: the listener across midnight.** To count her once, the second day must know what she played on the first. Her first day's events would then change the second day's counts, and the guarantee, which is for one listener's day, does not pay for that. Nor do published counts tell how many played on both. Ending the watch at midnight, or a null total, would lose the whole figure for every release at midnight in Berlin, so the sum stays and the manual says what it is.
+**Still open: the listener across midnight.** No mechanism can count her once under the guarantee. Take 1,000 listeners who played just before midnight, and 1,000 who played just after. If they are the same people the answer is 1,000, and otherwise 2,000.
+But each day's releases may depend only on that day's events, since a day's budget covers only those, and each day by itself looks alike in both cases.
+
+| Option | Verdict |
+|---|---|
+| Hand the first day's listeners to the second | Her first day would change two days' releases, and outlive its erasure. Events of the first day also still arrive after midnight, when the second has counted her. |
+| End the watch at midnight, or give a null total | It loses the figure of every release at midnight in Berlin. |
+| Widen `change_low` | That column is an exact interval for the sum, on which other sums are built. |
+| **Widen the interval of tables and reports** | Built. The number of people lies between half of the sum and all of it, so the interval reaches down to half, and a note says why. |
 
 **Test.** `WatchesIT`, in which `aWatchCountsAListenerOnce` is expected to fail.

@@ -1,17 +1,21 @@
-# A237: a grouped top adds up listed keys only
+# A237: a grouped top added up listed keys only
 
-**Open.** No fix has been built yet. **Found by** a model that listed what the manual of 4.0.0 leaves open.
+**Found by** a model that listed what the manual of 4.0.0 leaves open.
 
-**How it shows.** `top --group-by artist` gives less than `get artist=Ada`, most of all for an artist with many small tracks.
+**How it showed.** `top --group-by artist` gave less than `get artist=Ada`, with an interval that left the truth out.
 
-**Cause.** `Listings.topGroups` goes through the release's listed rows.
+**Cause.** `Listings.topGroups` went through the release's listed rows alone.
 
-| Option | What stands against it |
+**Fix.** The listed keys choose the groups. From the largest down, `GroupMembers` then names each one's tracks, the ranking looks them up, and it ranks by the new sums. Such a row equals that of `get`.
+Every other row has `listed_only`, and tables and the dashboard show it as `at least`.
+
+| Option | Verdict |
 |---|---|
-| Look up all tracks of the groups that lead by their listed keys | Their figures become unbiased, but a group of many small tracks still misses the top. It needs one key for each track, so a region or the rollup `["track"]`, and at most 250,000 tracks. A hundred tracks have ten times the noise of one. |
-| Look up the whole catalogue | The limit and the noise grow worse, and the largest labels would be ranked by noise. |
-| Rank a rollup from the catalogue where there is one | Right, and `--key artist` does it already. It helps no cluster without one. |
+| Look up the whole catalogue | Millions of keys, where a token may look up 12,000 a minute. The largest labels would be ranked by noise. |
+| Spread a group over all regions | 200 regions times 100 tracks have 141 times the noise of one key. |
+| Rank a rollup from the catalogue | `--key artist` does that already. It helps no cluster without one. |
+| **Look up the leaders: 5,000 tracks, and 1,000 of one group** | Chosen. It does not depend on `n`, so a top of one starts a top of ten. |
 
-The first and third together look best. They change what a ranking's figure means, and what the dashboard's polling costs, so they need measuring first.
+**Cost.** A ranking with unlisted tracks now has a look-up's deadline, random wait and charge, and a sum has all its tracks' noise. Its time was not measured. A group without any listed key is still not ranked.
 
-**Test.** `GroupedTopsTest`, which is expected to fail.
+**Tests.** `GroupedTopsTest` and `dashboard/test/units.test.js`.

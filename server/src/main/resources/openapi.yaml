@@ -548,7 +548,7 @@ components:
     to: {name: to, in: query, description: "A time in the last minute, or latest.", schema: {type: string}, example: latest}
     n: {name: n, in: query, description: "An answer has at most 10,000 rows.", schema: {type: integer, minimum: 1, default: 10}, example: 5}
     key: {name: key, in: query, description: "The fields of a rollup, with commas between.", schema: {type: string}, example: "track,region"}
-    group_by: {name: group_by, in: query, description: "Key fields or the catalogue's columns, with commas between. The rows are then sums of listed keys.", schema: {type: string}}
+    group_by: {name: group_by, in: query, description: "Key fields or the catalogue's columns, with commas between. The rows are then sums, for each group that has a listed key.", schema: {type: string}}
     search: {name: search, in: query, description: "Words that must all occur in the fields, title, artist, album or label, whatever the case, accents and apostrophes.", schema: {type: string}, example: hit}
     without: {name: without, in: query, description: "Columns of the catalogue, apart by commas, that must tell nothing of the track.", schema: {type: string}}
     format: {name: format, in: query, schema: {enum: [json, ndjson, csv, parquet]}}
@@ -683,6 +683,7 @@ components:
         listed: {type: boolean}
         unconfirmed: {description: "Whether noise alone may have listed this known key, so that rankings leave it out.", type: boolean}
         keys: {description: How many counts a sum or group adds up., type: integer}
+        listed_only: {description: "Of a ranked group: whether it adds up only its listed keys, and so may be too low.", type: boolean}
     GroupBy: {description: "Key fields, the catalogue's columns, or labels that each key carries. The rows are then the groups.", type: array, maxItems: 8, items: {type: string}}
     Keys: {type: array, maxItems: 250000, items: {type: object, additionalProperties: {$ref: "#/components/schemas/Text"}}}
     Mover:

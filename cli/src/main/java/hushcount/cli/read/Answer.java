@@ -1,9 +1,11 @@
 package hushcount.cli.read;
 
 import hushcount.cli.api.Api;
+import hushcount.formats.Minutes;
 import hushcount.formats.output.Column;
 import hushcount.privacy.WatchList;
 import hushcount.server.read.release.Counted;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -36,8 +38,7 @@ public record Answer(
         GOOD("the interval lies within 10% of the figure."),
         FAIR("the interval lies within 30% of the figure."),
         ROUGH("the interval reaches further than 30% from the figure."),
-        AT_LEAST(
-                "quote the interval's lower end. The figure leaves out any events that the caps refused, and those could not be estimated."),
+        AT_LEAST("quote the interval's lower end. The figure leaves out events that could not be estimated."),
         NOISE("noise alone could give this figure, and can make it negative."),
         UNWATCHED("the watch list did not count in this period, or not equally long in two that are compared."),
         DELAYED(
@@ -81,6 +82,15 @@ public record Answer(
                     minutes,
                     minutes > 0 && row.path("earlier_watched_minutes").asLong(minutes) == minutes);
         }
+
+        /** No day may know who played on the day before, so such a figure has some listeners twice. */
+        boolean crossesMidnight() {
+            return countedUntil != null
+                    && minutes
+                            > Minutes.ofDay(Minutes.of(
+                                            Instant.parse(countedUntil).toEpochMilli()))
+                                    + 1;
+        }
     }
 
     /** A count of listeners is given as it is. Its estimate is of events, which is another question. */
@@ -102,20 +112,26 @@ public record Answer(
         String ends = estimated ? prefix + "estimate_" : prefix;
         long low = row.required(ends + "low").asLong();
         long high = row.required(ends + "high").asLong();
+        Watch watch = Watch.of(row);
+        if (watch != null && watch.crossesMidnight()) {
+            // At worst, every listener is in both days' counts.
+            low = Math.min(low, Math.ceilDiv(low, 2));
+        }
         // The mark is about one key's total today. A longer period has its own interval to go by.
         boolean unconfirmed = isSet(row, "unconfirmed") && prefix.isEmpty();
         double reach = Math.max(high - figure.asDouble(), figure.asDouble() - low) / figure.asDouble();
+        boolean unbounded = saturated || isSet(row, "listed_only");
         Quality quality;
         if (isSet(row, "delayed")) {
             quality = Quality.DELAYED;
         } else if (unconfirmed || low <= 0) {
             quality = Quality.NOISE;
-        } else if (saturated) {
+        } else if (unbounded) {
             quality = Quality.AT_LEAST;
         } else {
             quality = reach <= GOOD_WITHIN ? Quality.GOOD : reach <= FAIR_WITHIN ? Quality.FAIR : Quality.ROUGH;
         }
-        return new Answer(figure, saturated ? Math.max(0, low) : low, saturated ? null : high, quality, Watch.of(row));
+        return new Answer(figure, unbounded ? Math.max(0, low) : low, unbounded ? null : high, quality, watch);
     }
 
     private static Answer ofMover(JsonNode row) {
@@ -139,9 +155,12 @@ public record Answer(
 
     /** As people are shown it. Outside its watch a key's published change is exactly 0, which they would take for no listeners. */
     public Answer shown() {
-        return watch == null || watch.measured
-                ? this
-                : new Answer(NullNode.getInstance(), null, null, Quality.UNWATCHED, watch);
+        return watch == null || watch.measured ? this : withheld(Quality.UNWATCHED);
+    }
+
+    /** The same with no figure, for this reason. */
+    Answer withheld(Quality reason) {
+        return new Answer(NullNode.getInstance(), null, null, reason, watch);
     }
 
     /** Up to when these answers counted, if any is of the watch list. */
@@ -154,10 +173,13 @@ public record Answer(
                 .max(Comparator.naturalOrder())
                 .map(minute -> "Counted until " + minute + ". ")
                 .orElse("");
+        String again = watches.stream().anyMatch(Watch::crossesMidnight)
+                ? " Whoever played on both sides of midnight UTC counts twice, so the interval reaches down to half."
+                : "";
         return watches.isEmpty()
                 ? Optional.empty()
                 : Optional.of(end + "The watch list counts a track only for " + WatchList.MINUTES
-                        + " minutes from its release.");
+                        + " minutes from its release." + again);
     }
 
     private static boolean isSet(JsonNode row, String flag) {

@@ -23,7 +23,7 @@ public record TerminalRows(List<JsonNode> rows, boolean listeners) {
     /** The columns that an {@link Answer} sums up. */
     private static final Pattern FIGURES = Pattern.compile(
             "count|change|(change_)?(stddev|low|high|estimate(_low|_high)?|refused_percent|saturated)"
-                    + "|movement(_low|_high)?|moved|listed|unconfirmed|delayed(_as_of)?|counted_until|(earlier_)?watched_minutes");
+                    + "|movement(_low|_high)?|moved|listed(_only)?|unconfirmed|delayed(_as_of)?|counted_until|(earlier_)?watched_minutes");
 
     Table table() {
         boolean gaps = hasGaps();
@@ -88,6 +88,9 @@ public record TerminalRows(List<JsonNode> rows, boolean listeners) {
                 && rows.stream().noneMatch(row -> row.path("listed").asBoolean(false))) {
             notes.add(
                     "Nothing here is large enough to be listed. A misspelt name reads the same way, so check the spelling and the case.");
+        }
+        if (rows.stream().anyMatch(row -> row.path("listed_only").asBoolean(false))) {
+            notes.add("Some groups add up only their listed keys. To add up all of a group's tracks, use get.");
         }
         if (hasGaps()) {
             notes.add(

@@ -44,8 +44,7 @@ public final class TopCommand implements Callable<Integer> {
     @Option(
             names = "--group-by",
             paramLabel = "COLUMNS",
-            description =
-                    "Rank sums of listed keys, for each value of these fields or of the stored catalogue's columns.")
+            description = "Rank sums, for each value of these fields or of the stored catalogue's columns.")
     @Nullable
     String groupBy;
 

@@ -145,8 +145,8 @@ class KnownKeysIT {
                         .lines()
                         .skip(1))
                 .satisfiesExactly(
-                        line -> assertThat(line).startsWith("Ada,").endsWith("," + TRACKS),
-                        line -> assertThat(line).startsWith("Bo,").endsWith(",1"));
+                        line -> assertThat(line).startsWith("Ada,").endsWith("," + TRACKS + ",false"),
+                        line -> assertThat(line).startsWith("Bo,").endsWith("," + (TRACKS + 1) + ",false"));
         assertThat(run("get", "artist=Bo", "region=US", "--format", "json")).contains("\"keys\":" + (TRACKS + 1));
         assertThat(run("get", "artist=Bo", "region=US", "--group-by", "released", "--format", "csv")
                         .lines())

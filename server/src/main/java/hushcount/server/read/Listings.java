@@ -31,8 +31,10 @@ import hushcount.server.read.row.RowLayout;
 import hushcount.server.read.row.RowLayout.Extra;
 import hushcount.server.read.row.Sum;
 import hushcount.server.read.row.Table;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -43,6 +45,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -196,8 +199,8 @@ public final class Listings {
     }
 
     /**
-     * The groups whose listed keys add up to most or, with a period, rose most. Unlisted and unconfirmed keys are left out. A search
-     * chooses among the catalogue's groups, such as artists, and never cuts one's sum down to the keys that it found.
+     * Of the groups with a listed and confirmed key, those that add up to most or, with a period, rose most. A search chooses among
+     * the catalogue's groups, such as artists, and never cuts one's sum down to the keys that it found.
      */
     public Table topGroups(Release release, @Nullable Period period, Selection selection, List<String> groupBy, int n) {
         KeyFilter filter = selection.in(release.keys(), catalogue);
@@ -263,17 +266,50 @@ public final class Listings {
         if (searchChoosesGroups && !sums.isEmpty()) {
             addWholeGroups(stop, selection, groupBy, groupsOf, sums);
         }
+        GroupMembers members = new GroupMembers(editions, stop, filter, groupBy);
+        Set<List<String>> whole = members.areItems()
+                ? completeLeaders(sums, members, stop, figures)
+                : members.areSingleKeys() ? sums.keySet() : Set.of();
         return details.addTo(
                 new Table(
                         summary(release),
-                        Sum.columns(figures, groupBy),
-                        sums.entrySet().stream()
-                                .sorted(Comparator.comparingLong(
-                                        group -> -group.getValue().size()))
+                        Stream.concat(Sum.columns(figures, groupBy).stream(), Stream.of(RowLayout.LISTED_ONLY))
+                                .toList(),
+                        largestFirst(sums)
                                 .limit(n)
-                                .map(group -> group.getValue().cells(group.getKey())),
+                                .map(group -> Table.atEnd(
+                                        group.getValue().cells(group.getKey()), !whole.contains(group.getKey()))),
                         layout.counted()),
                 new DetailsRoom(room));
+    }
+
+    private static Stream<Map.Entry<List<String>, Sum>> largestFirst(Map<List<String>, Sum> sums) {
+        return sums.entrySet().stream()
+                .sorted(Comparator.comparingLong(group -> -group.getValue().size()));
+    }
+
+    /** Gives the leading groups the sums that a look-up of all their keys does. Returns those whose sums are now whole. */
+    private Set<List<String>> completeLeaders(
+            Map<List<String>, Sum> sums, GroupMembers members, Stop stop, FigureColumns figures) {
+        Set<List<String>> whole = new HashSet<>();
+        List<byte[]> keys = new ArrayList<>();
+        Queue<Sum> sumOfEachKey = new ArrayDeque<>();
+        largestFirst(sums)
+                .forEachOrdered(group -> members.keysOf(group.getKey()).ifPresent(all -> {
+                    room.reserve(all.stream()
+                            .mapToLong(key -> BYTES_PER_CANDIDATE + key.length)
+                            .sum());
+                    whole.add(group.getKey());
+                    if (all.size() > group.getValue().keys()) {
+                        group.setValue(new Sum(figures, stop, stop.release(), editions));
+                        keys.addAll(all);
+                        sumOfEachKey.addAll(Collections.nCopies(all.size(), group.getValue()));
+                    }
+                }));
+        if (!keys.isEmpty()) {
+            lookUp(keys, stop).forEachOrdered(reading -> sumOfEachKey.remove().add(reading));
+        }
+        return whole;
     }
 
     private void hideWhatOverlaps(Sum sum, List<byte[]> keys, Stop stop, Bridge bridge) {
@@ -328,10 +364,13 @@ public final class Listings {
             return everyListedOfDay(stop, filter);
         }
         makeRoomForPages();
+        return lookUp(listedOnAnyDay(stop, selection, filter), stop);
+    }
+
+    /** Keys that may be unlisted, such as those listed only yesterday, have the limits of those that an analyst names. */
+    private Stream<Reading> lookUp(List<byte[]> keys, Stop stop) {
         SteadyLookUp lookUp = new SteadyLookUp(env, counters);
         Bridge bridge = new Bridge(stop, stop.release().keys(), editions);
-        List<byte[]> keys = listedOnAnyDay(stop, selection, filter, bridge);
-        // A key that was listed only yesterday is looked up today like one that the analyst named.
         room.admitLookUp(Exposure.of(keys.size(), stop));
         return inRuns(keys, stop, bridge).stream().flatMap(some -> {
             room.takeTurn();
@@ -371,8 +410,9 @@ public final class Listings {
     }
 
     /** In the encoding of the stop's last day. Each day has its own index for the same key or rollup. */
-    private List<byte[]> listedOnAnyDay(Stop stop, Selection selection, KeyFilter filter, Bridge bridge) {
+    private List<byte[]> listedOnAnyDay(Stop stop, Selection selection, KeyFilter filter) {
         Release shown = stop.release();
+        Bridge bridge = new Bridge(stop, shown.keys(), editions);
         int keyIndex = filter.keyIndex();
         Set<String> fields = Set.copyOf(shown.keyFields().get(keyIndex));
         SortedSet<byte[]> keys = new TreeSet<>(Arrays::compareUnsigned);

@@ -138,12 +138,12 @@ class CatalogueTest extends WithStagedNode {
     }
 
     @Test
-    void groupsAreRankedByTheirListedKeys() throws Exception {
+    void groupsAreRankedByTheirTracks() throws Exception {
         long side = count("track=b-side&region=US");
         assertThat(cells(node.get("/v1/top?region=US&group_by=artist"), "artist", "count", "keys"))
                 .containsExactly(
                         "Ada|" + (count(HIT) + side) + "|2",
-                        "Bo|" + count(HIT) + "|1",
+                        "Bo|" + (count(HIT) + count("track=demo&region=US")) + "|2",
                         "|" + count("track=stranger&region=US") + "|1");
         assertThat(cells(node.get("/v1/top?artist=Bo&group_by=artist,region"), "artist", "region"))
                 .containsExactly("Bo|US", "Bo|DE");

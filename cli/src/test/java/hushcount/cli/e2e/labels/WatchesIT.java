@@ -3,6 +3,7 @@ package hushcount.cli.e2e.labels;
 import static hushcount.cli.e2e.labels.LabelService.BY_TRACK;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.cli.e2e.Cli;
 import hushcount.fixtures.KnownBug;
 import hushcount.server.identity.Role;
 import java.io.IOException;
@@ -71,6 +72,18 @@ class WatchesIT {
                 .containsExactly("0", "68");
         assertThat(service.read("watched_minutes", "counts?since=12h&" + WATCHED + "track=night"))
                 .containsExactly("128");
+    }
+
+    @Test
+    void aTablesIntervalHoldsTheListenersOfAWatchAcrossMidnight() {
+        Cli analyst = service.cli(Role.ANALYST);
+
+        assertThat(analyst.run("get", "track=night", "first_plays_since=release", "--since=12h", "--format=table")
+                        .ok())
+                .contains("1 to 2");
+        assertThat(analyst.run("get", "track=late", "first_plays_since=release", "--since=12h", "--format=table")
+                        .ok())
+                .contains("100 to 100");
     }
 
     @Test

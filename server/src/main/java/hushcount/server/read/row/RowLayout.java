@@ -42,12 +42,15 @@ public final class RowLayout {
             new Column("minute", Column.Type.MINUTE),
             new Column("earlier_minute", Column.Type.MINUTE),
             new Column("saturated", Column.Type.FLAG));
+    /** Of a ranked group: whether its sum may lack unlisted keys. */
+    public static final Column LISTED_ONLY = new Column("listed_only", Column.Type.FLAG);
+
     private static final Column LISTED = new Column("listed", Column.Type.FLAG);
     private static final Column UNCONFIRMED = new Column("unconfirmed", Column.Type.FLAG);
     private static final Set<String> OWN_NAMES = Stream.of(
                     FigureColumns.ALL,
                     MOVEMENT,
-                    List.of(KEYS, MINUTE, LISTED, UNCONFIRMED, WatchCoverage.EARLIER_MINUTES))
+                    List.of(KEYS, MINUTE, LISTED, LISTED_ONLY, UNCONFIRMED, WatchCoverage.EARLIER_MINUTES))
             .flatMap(List::stream)
             .map(Column::name)
             .collect(Collectors.toUnmodifiableSet());

@@ -63,6 +63,11 @@ public final class Sum {
         changes.addUnknown();
     }
 
+    /** How many counts it holds. */
+    public long keys() {
+        return totals.figures();
+    }
+
     /** What it is ranked by: its keys' rises if it has a period, or else its count. */
     public long size() {
         return stop.period() == null ? totals.total(0).count().count() : changes.rise();
@@ -95,7 +100,7 @@ public final class Sum {
         if (figures.hasErrorParts() && change != null) {
             ErrorParts.put(cells, cells.length - 1 - ErrorParts.COLUMNS.size(), change, changes.roundings());
         }
-        cells[cells.length - 1] = totals.figures();
+        cells[cells.length - 1] = keys();
         return cells;
     }
 

@@ -6,6 +6,7 @@ import hushcount.formats.output.RowWriter;
 import hushcount.server.read.release.Counted;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -33,5 +34,11 @@ public record Table(Map<String, ?> summary, List<Column> columns, Stream<@Nullab
         }
         writer.finish();
         return count;
+    }
+
+    public static @Nullable Object[] atEnd(@Nullable Object[] cells, Object last) {
+        @Nullable Object[] longer = Arrays.copyOf(cells, cells.length + 1);
+        longer[cells.length] = last;
+        return longer;
     }
 }
