@@ -29,6 +29,8 @@ No key's value changes or is withheld, so the useful share is the same. But unde
 A `per_key` of 40 or more has no such cost.
 
 **Not covered.** Listeners who average over 40 events on a key. A rollup with `per_key = 1`, whose count of listeners is its answer. Fields with other names than the catalogue's.
-The labels of `examples/tidewell.toml`, whose cap is 300, so that their intervals still hold 92.9% of the time.
+
+**Labels' 92.9%** is [A14](A14.md). Two more replays gave 116 of 126 and 112 of 124. The benchmark's simulation of seeds 7 to 10 had 460 of 496 labels inside, and many of the rest had lost about 6,500 events whatever their size, as to one bot.
+With the same table and no bots, 484 of 493 were inside. A count must hardly depend on one listener, so nothing shows which labels a bot loops.
 
 **Tests.** `AlbumListeningTest`, which also shows version 4 missing on the same day, `DailyEstimatorTest`, and `UpgradeTest.settingsNameNoEstimatorThatRelease4LacksUntilItIsShutOut`.

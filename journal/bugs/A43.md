@@ -20,4 +20,7 @@ Their upper ends allow for up to 2.5 times the value. Beyond that, a region of a
 
 **Failed attempts.** Without the tenth, those changes held better, but `RegionByRegionTest` found too many ordinary estimates null. Without the margin of a deviation, such a hit still missed in 13% of its readings, and four in ten hits of ordinary small regions were null.
 
-**Tests.** `EstimateErrorsTest.theKeysOfASmallRegionStayInTheirIntervalsHoweverMuchItPlays`, whose three heavier regions fail without the fix. `aHitOfATinyRegionOfHeavierListenersIsNullOrInItsInterval` and the test after it fail under version 3.
+A later attempt withheld nothing, and let each region's upper ends reach as far as its own tallies leave open, up to 40 times. On 20 simulated days, a large key of 300 listeners with 3,000 events each then missed in 8% of its readings, not 93%.
+But a smaller one still missed in 14%, and in half at the day's end. And the interval of a large key in an ordinary region of 1,000 grew from 2.3 to 36 times its raw count, which every sum over regions would inherit. So it was taken out.
+
+**Tests.** `soIsAKeyOfAFewHundredVeryHeavyListeners` is expected to fail. `EstimateErrorsTest.theKeysOfASmallRegionStayInTheirIntervalsHoweverMuchItPlays`, whose three heavier regions fail without the fix. `aHitOfATinyRegionOfHeavierListenersIsNullOrInItsInterval` and the test after it fail under version 3.

@@ -6,6 +6,19 @@
 
 **Cause.** The tallies are read at about every eighth of the day so far. Events between two of those minutes are taken for one burst, in which all keys have the same ratio.
 
-**Fix.** New days use [version 4 of the estimator](../span-estimator.md), which reads the tallies at every anchor. Listening that lies within one span is a stated limit. Days that version 3 published keep their figures.
+**Fix.** New days use [version 4 of the estimator](../span-estimator.md), which reads the tallies at every anchor. Days that version 3 published keep their figures.
 
-**Test.** `EstimateErrorsTest.soTheyDoWhereAllPlayedWithinTwoHours`, which fails under version 3.
+**Within one span,** version 4 still missed. Version 5 widens the interval by how far the ratio may run within a span, which depends on that span's part of the day so far (`Bursts`). No value changes, and none is withheld.
+These are the misses of a key of four minutes, on 20 simulated days of a million listeners. Those of version 5 are of draws that its one constant was not chosen on.
+
+| All play within | Events each | First minutes: version 4; 5 | Last minutes | A steady key's interval, over its raw count |
+|---|---|---|---|---|
+| One span | 60 | 100%; 0% | 100%; 0% | 0.17; 0.80 |
+| | 400 | 100%; 0% | 100%; 0% | 0.47; 13 |
+| | 900 | 100%; 0% | 100%; 8% | 0.56; 33 |
+| Three spans | 200 | 100%; 3% | 1%; 0% | 0.36; 0.71 |
+
+With 900 events each in half an hour, the worst key still missed in 24%. With half the constant, the last minutes missed in most readings.
+On steady days of 92 and 400 events the usual widths are unchanged. With 2,016, that of a key of one morning hour grew from 0.70 to 0.91.
+
+**Tests.** `EstimateErrorsTest.soTheyDoWhereAllPlayedWithinTwoHours`, which fails under version 3, and the test after it.

@@ -8,4 +8,7 @@
 
 **Fix.** `kept_under.events` names that day's events. A day whose tallies differ from them by more than a factor of 1.25 has only counts.
 
-**Test.** `CatalogueRollupsIT.keptSharesOfADayWithTwiceTheEventsGiveNoEstimateJustAsNoneDo`.
+**Still open: habits that change while the events stay the same.** No reading of the published values can notice that. Listeners who play as many different tracks as before, but all of one artist, leave the main key's tallies as they were.
+And that artist's count is the same as if more people had played her less. It takes [tallies of the rollup's own](../daily-estimates.md#designs), which change the mechanism and its proof, and have not been built.
+
+**Tests.** `DailyEstimatorTest.anIntervalHoldsOnceListenersStayWithOneArtist` is expected to fail. The fix has `CatalogueRollupsIT.keptSharesOfADayWithTwiceTheEventsGiveNoEstimateJustAsNoneDo`.

@@ -76,6 +76,11 @@ public record RuleVersions(int capRule, int estimator) {
         return estimator >= 5;
     }
 
+    /** Nor do they allow for listeners who run out of points within one span. */
+    public boolean allowsForBursts() {
+        return estimator >= 5;
+    }
+
     /** Under the first cap rule, ledgers remember all of a listener's day, whatever the caps. */
     boolean boundsState() {
         return capRule >= 2;

@@ -2,6 +2,7 @@ package hushcount.privacy.estimate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.fixtures.KnownBug;
 import hushcount.privacy.Interval;
 import hushcount.privacy.KeptShare;
 import java.util.List;
@@ -36,6 +37,19 @@ class DailyEstimatorTest {
 
         assertThat(estimate.value()).isEqualTo(7500);
         assertThat(estimate.high()).isEqualTo(18_000);
+    }
+
+    /** The table is of a day on which the same listeners spread their events over many artists. */
+    @Test
+    @KnownBug(ids = "A84", shownBy = "the upper end after a change of habits")
+    void anIntervalHoldsOnceListenersStayWithOneArtist() {
+        long listeners = 1000;
+        int perKey = 128;
+        int eventsEach = 250;
+
+        assertThat(estimate(listeners * perKey).high())
+                .as("the upper end after a change of habits")
+                .isGreaterThanOrEqualTo(listeners * eventsEach);
     }
 
     @Test

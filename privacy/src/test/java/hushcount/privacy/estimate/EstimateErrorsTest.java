@@ -396,6 +396,21 @@ class EstimateErrorsTest {
         assertHold("a key of the second", read(days, day -> totals(day.playedOnly(13, 14, 0.003), 1410)));
     }
 
+    /** A span runs from minute 704 up to 736. */
+    @ParameterizedTest
+    @CsvSource({"704, 736, 60", "704, 736, 400", "712, 728, 200", "720, 752, 200", "704, 800, 200"})
+    void andWhereAllRanOutOfPointsWithinASpan(int from, int until, int eventsEach) {
+        int dailyPace = eventsEach * MINUTES / (until - from);
+        List<SimulatedDay> days =
+                days(draw -> SimulatedDay.playedBetween(from, until, CALIBRATION, dailyPace, 1e6, draw));
+
+        assertInside(
+                "a key of the first minutes",
+                read(days, day -> totals(day.playedInMinutes(from, from + 4, 0.003), until)));
+        assertInside("one of the last", read(days, day -> totals(day.playedInMinutes(until - 4, until, 0.003), until)));
+        assertMostlyShown(read(days, day -> totals(day.playedOnly(0, 24, 0.003), until)));
+    }
+
     /** In the later draws, the activity explains half as many refusals again as there were before the fans came. */
     @ParameterizedTest
     @CsvSource({"0", "2900"})
@@ -463,6 +478,15 @@ class EstimateErrorsTest {
     @CsvSource({"200, 1000, 20", "200, 2000, 20", "400, 1000, 92"})
     void aHitOfATinyRegionOfHeavierListenersIsNullOrInItsInterval(int events, int listeners, int eventsElsewhere) {
         assertHold("the hit", read(smallRegion(events, listeners, eventsElsewhere), day -> totals(day.looped())));
+    }
+
+    @Test
+    @KnownBug(ids = "A43", shownBy = "outside the interval")
+    void soIsAKeyOfAFewHundredVeryHeavyListeners() {
+        List<SimulatedDay> days = days(draw -> new SimulatedDay(CALIBRATION, 3000, 300, 300, draw, 0, 0)
+                .asRegionBeside(new SimulatedDay(CALIBRATION, 92, 2e6, SAMPLE, draw, 0, 0)));
+
+        assertInside("its total", read(days, day -> totals(day.playedOnly(0, 24, 0.02))));
     }
 
     @Test

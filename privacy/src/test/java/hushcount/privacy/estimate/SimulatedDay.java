@@ -246,20 +246,24 @@ public final class SimulatedDay {
 
     /** A key that has this share of the events from one hour up to another, and no others. */
     Track playedOnly(int fromHour, int toHour, double share) {
-        return playedOnly(2, fromHour, toHour, share);
+        return playedInMinutes(60 * fromHour, 60 * toHour, share);
+    }
+
+    Track playedInMinutes(int from, int to, double share) {
+        return playedInMinutes(2, from, to, share);
     }
 
     /** So many of those, each with noise of its own. */
     List<Track> manyPlayedOnly(int keys, int fromHour, int toHour, double share) {
         return IntStream.range(0, keys)
-                .mapToObj(key -> playedOnly(3 + key, fromHour, toHour, share))
+                .mapToObj(key -> playedInMinutes(3 + key, 60 * fromHour, 60 * toHour, share))
                 .toList();
     }
 
-    private Track playedOnly(int key, int fromHour, int toHour, double share) {
+    private Track playedInMinutes(int key, int from, int to, double share) {
         Function<long[], long[]> ofKey = events -> running(
                 IntStream.range(0, MINUTES)
-                        .mapToLong(at -> at / 60 >= fromHour && at / 60 < toHour ? events[at] : 0)
+                        .mapToLong(at -> at >= from && at < to ? events[at] : 0)
                         .toArray(),
                 scale * share);
         return new Track(key, ofKey.apply(all), ofKey.apply(counted));

@@ -34,7 +34,14 @@ record Doubts(double lowest, double highest, double ceiling, double mostLost, Re
      * @param latestDoubt as {@link Profile#latestDoubt}
      * @param before the key's count at the period's start
      */
-    Estimate around(Belief raw, Belief direct, Profile.Timing timing, double latestDoubt, long before, long now) {
+    Estimate around(
+            Belief raw,
+            Belief direct,
+            Profile.Timing timing,
+            Bursts.Doubt burst,
+            double latestDoubt,
+            long before,
+            long now) {
         double ratio = timing.ratio();
         double kept = 1 / (1 + ratio);
         double counted = kept * raw.mean();
@@ -42,7 +49,7 @@ record Doubts(double lowest, double highest, double ceiling, double mostLost, Re
                 StrictMath.exp(Interval.Z_95 * (TASTE_SPREAD + RARE_REFUSALS_SPREAD * square(kept * kept * kept)));
 
         double usualDown = hypot(Math.max((1 - lowest) * ratio, timing.down()), ratio - ratio / taste);
-        double down = Math.min(ratio, hypot(usualDown, ratio * repeats.shareOnOtherKeys(now)));
+        double down = Math.min(ratio, Math.max(hypot(usualDown, ratio * repeats.shareOnOtherKeys(now)), burst.down()));
         double likelyDown = Math.min(ratio, hypot(usualDown, ratio * repeats.suspectedOnOtherKeys(now)));
         double usualUp = hypot(Math.max((highest - 1) * (1 + ratio), timing.up()), ratio * (taste - 1))
                 + ratio * repeats.leftOut();
@@ -70,8 +77,9 @@ record Doubts(double lowest, double highest, double ceiling, double mostLost, Re
                 value,
                 variance,
                 counted * down + (clearlyAdded * counted > 0 ? clearlyAdded : 0),
-                counted * Math.min(room, usualUp + ownRepeats + ofFans),
-                new Estimate.UpperEnd(upperEnd.variance(), counted * Math.min(room, mostUp + ofFans)),
+                counted * Math.min(room, Math.max(usualUp, burst.up()) + ownRepeats + ofFans),
+                new Estimate.UpperEnd(
+                        upperEnd.variance(), counted * Math.min(room, Math.max(mostUp, burst.up()) + ofFans)),
                 new TimingBias(added, 0, -added, raw.mean()).rounded(),
                 1 - kept,
                 Math.max(1, Math.abs((double) value)),

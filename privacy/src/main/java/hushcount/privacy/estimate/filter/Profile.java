@@ -76,12 +76,16 @@ final class Profile {
             }
         }
         double more = Math.max(1, surplus / Math.max(1, Math.abs(all)));
-        // For a large key, this is 1 over its count.
-        double perEvent = all / (square(all) + square(LEAST_TIMED) * noises[0] + 1);
+        double perEvent = perEvent(all);
         return new Timing(
                 Math.max(0, mean + beyondMean * perEvent),
                 Math.max(lower * Math.abs(perEvent) / more, leanDown * perEvent),
                 Math.max(higher * Math.abs(perEvent) / more, leanUp * perEvent));
+    }
+
+    /** For a large key, this is 1 over its count. It fades for one of mere noise. */
+    double perEvent(double count) {
+        return count / (square(count) + square(LEAST_TIMED) * noises[0] + 1);
     }
 
     /** How many times the last piece's scale may be too low. A key's noise in that piece may stand for so many more events. */

@@ -24,7 +24,7 @@ import java.util.OptionalDouble;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Versions 4 and 5 of the estimator, which differ only in {@link AlbumListening}.
+ * Versions 4 and 5 of the estimator, which differ only in their intervals: see {@link AlbumListening} and {@link Bursts}.
  * It cuts a period at the anchors, and scales a key's events in each piece up by its group's
  * ratio of refused to counted events in that piece. So it does not matter when the key was played, or when its listeners came.
  * It assumes that they are capped as often as the group's other listeners at the same time.
@@ -202,6 +202,7 @@ final class SpanEstimator implements Estimator {
         private final int[] cuts;
         private final Profile profile;
         private final Doubts open;
+        private final Bursts bursts;
         private final @Nullable NoiseFilter filter;
 
         /** By the number of anchors at which a key was hidden; 0 until it is needed. */
@@ -219,6 +220,9 @@ final class SpanEstimator implements Estimator {
                             .without(repeats.shareOfBots(minute));
             profile = new Profile(pieces, scales, noises, doubts.unmeasured(minute, pieces));
             open = doubts.between(since, minute, pieces, profile.scales.meanRatio(pieces.size()));
+            bursts = calibration.versions().allowsForBursts()
+                    ? Bursts.of(pieces, scales, Traffic.eventsOf(traffic.spans(minute)))
+                    : Bursts.NONE;
             filter = since == MIDNIGHT && Anchors.through(minute) != MIDNIGHT
                     ? new NoiseFilter(cuts, profile, noise, keyVariance)
                     : null;
@@ -250,7 +254,8 @@ final class SpanEstimator implements Estimator {
                 timing = new Profile.Timing(
                         timing.ratio(), timing.down(), timing.up() + part * profile.riseWithin(hidden + 1));
             }
-            return open.around(raw, unfiltered, timing, profile.latestDoubt(), before, now);
+            Bursts.Doubt burst = bursts.about(events, profile.perEvent((double) (now - before)));
+            return open.around(raw, unfiltered, timing, burst, profile.latestDoubt(), before, now);
         }
 
         /** A key is taken to have been played like its group until its first value that is shown. */
