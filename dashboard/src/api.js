@@ -3,6 +3,7 @@ import { credential } from "./session.js";
 const PATIENCE_MILLIS = 10_000;
 const MOST_TRIES = 10;
 const MOST_REMEMBERED = 40;
+const NO_ESTIMATES = { estimate: null, saturated: false, change_estimate: null, change_saturated: false };
 
 export const NO_ANSWER = "This node does not answer.";
 
@@ -58,8 +59,25 @@ export const readFresh = async (url) => (await request(url)).json();
 
 /** @type {Map<string, Promise<any>>} */
 const remembered = new Map();
+const rowsOfListeners = new WeakSet();
 
 export const forgetAnswers = () => remembered.clear();
+
+/**
+ * Where a key counts each listener once, that count is the answer. Its estimate is of events, which is another question.
+ * Only the answer tells its unit, since tracks may have stood in for a rollup.
+ * @param {Response} response
+ */
+async function inItsUnit(response) {
+  const answer = await response.json();
+  if (response.headers.get("Hushcount-Counts") === "listeners")
+    for (const row of Array.isArray(answer.rows) ? answer.rows : [answer])
+      rowsOfListeners.add(Object.assign(row, NO_ESTIMATES));
+  return answer;
+}
+
+/** @param {Row} row */
+export const countsListeners = (row) => rowsOfListeners.has(row);
 
 /**
  * Reads something published. That changes only with the catalogue, so recent answers are used again.
@@ -69,7 +87,7 @@ export const forgetAnswers = () => remembered.clear();
 export function read(url, body) {
   const post = body && { method: "POST", body: JSON.stringify(body) };
   const id = url + (post?.body ?? "");
-  const answer = remembered.get(id) ?? request(url, post).then((response) => response.json());
+  const answer = remembered.get(id) ?? request(url, post).then(inItsUnit);
   remembered.delete(id);
   remembered.set(id, answer);
   answer.catch(() => remembered.delete(id));

@@ -3,7 +3,7 @@ import { linkTo } from "./address.js";
 import { answerOf, qualityOf } from "./answers.js";
 import { readRows, urlOf } from "./api.js";
 import { bar, byId, el, fill, keep, showLinks } from "./dom.js";
-import { formatNumber, inUnitOf } from "./figures.js";
+import { formatNumber } from "./figures.js";
 import { idOfKey, idOfView, keyOf, labelsOf, nameOfView, subjectOf, viewsOf } from "./keys.js";
 import { listing } from "./scene.js";
 
@@ -20,7 +20,7 @@ export function loadBreakdowns(scene, key) {
     views.map(async (view) => ({
       id: idOfView(view),
       view,
-      rows: (await readRows(urlOf("top", listing({ ...scene, view }, ROWS), subject))).map(inUnitOf(view)),
+      rows: await readRows(urlOf("top", listing({ ...scene, view }, ROWS), subject)),
     })),
   );
 }

@@ -5,7 +5,7 @@ import { detailOf, groupsAmong } from "./catalogue.js";
 import { showChart } from "./chart.js";
 import { compareDays, dayBefore, dayUpTo } from "./comparison.js";
 import { byId, DIRECTION_CONTROLS, el, fill, say, showLinks } from "./dom.js";
-import { estimateOf, figureOf, formatChange, formatNumber, inUnitOf, isSaturated, standsClear } from "./figures.js";
+import { estimateOf, figureOf, formatChange, formatNumber, isSaturated, standsClear } from "./figures.js";
 import { isWhole, labelsOf, nameOfView, subjectOf } from "./keys.js";
 import { pointsOf } from "./points.js";
 import { countryOf } from "./places.js";
@@ -44,9 +44,9 @@ export async function loadDetail(scene, key) {
   const hourly = isHourly(scene);
   if (!isWhole(key, view)) return { key, hourly, today: [], yesterday: [] };
   /** @param {number} last */
-  const seriesUpTo = async (last) => (await readRows(seriesUrl(scene, last, key))).map(inUnitOf(view));
+  const seriesUpTo = (last) => readRows(seriesUrl(scene, last, key));
   /** @type {(options: Record<string, string>) => Promise<Row | undefined>} */
-  const lookUp = (options) => read(urlOf("counts", options, key)).then(inUnitOf(view), ifAbsent);
+  const lookUp = (options) => read(urlOf("counts", options, key)).catch(ifAbsent);
   const [today, yesterday, soFar, sameTime, lastHour] = await Promise.all([
     seriesUpTo(minute),
     hasDayBefore ? seriesUpTo(midnightBefore(minute) - 1).catch(ifAbsent) : undefined,

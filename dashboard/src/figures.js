@@ -54,13 +54,3 @@ export function estimateOf(row, column) {
   const stddev = counted.stddev / Math.max(LEAST_SHARE, 1 - refusedShare);
   return /** @type {Estimate} */ ({ value, stddev, low, high, refusedShare });
 }
-
-/**
- * Where a key counts each listener once, that count is the answer. Its estimate is of events, which is another question.
- * @param {View} view
- * @returns {(row: Row) => Row}
- */
-export const inUnitOf = (view) => (row) =>
-  view.caps.per_key === 1
-    ? { ...row, estimate: null, saturated: false, change_estimate: null, change_saturated: false }
-    : row;

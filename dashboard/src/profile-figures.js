@@ -2,7 +2,6 @@
 import { setting } from "./address.js";
 import { answerOf } from "./answers.js";
 import { ifAbsent, Problem, readRows, refusalOf, urlOf } from "./api.js";
-import { inUnitOf } from "./figures.js";
 import { viewsOf } from "./keys.js";
 import { viewWith } from "./sources.js";
 import { DAY, formatDay, formatMinute, isDay, parseMinute, zoneWithMidnightAt } from "./time.js";
@@ -88,7 +87,7 @@ export async function loadFigures(topic, source) {
         readRows(urlOf("counts"), { ...spanOfTotal(one.start), ...sumOf(one.name) }).catch(ifUnpublished),
         readRows(urlOf("series"), { ...span, per: hourly ? "1h" : "1d", ...sumOf(one.name) }).catch(ifUnpublished),
       ]);
-      return { ...one, from: first, total: totals.map(inUnitOf(view))[0], periods: periods.map(inUnitOf(view)) };
+      return { ...one, from: first, total: totals[0], periods };
     }),
   );
 
@@ -98,7 +97,7 @@ export async function loadFigures(topic, source) {
       const isOpen = !scene.columns.includes(field) && !(field in given);
       const parts = isOpen && viewWith(scene, type ? [field, "type"] : [field]);
       const question = { ...spanOfTotal(subjects[0]?.start ?? minute), ...sumOf(subjects[0]?.name, [field]) };
-      return parts ? loadBreakdown(field, parts, question) : [];
+      return parts ? loadBreakdown(field, question) : [];
     }),
   );
   const ongoing = to === today && view.publish !== "daily";
@@ -120,15 +119,14 @@ function ifUnpublished(error) {
 /**
  * A breakdown reads many times the keys of its total, so it may be refused where that is not.
  * @param {string} id the field
- * @param {View} view
  * @param {object} question
  */
-async function loadBreakdown(id, view, question) {
+async function loadBreakdown(id, question) {
   /** @param {Row} row */
   const size = (row) => answerOf(row, "change")?.value ?? -Infinity;
   try {
     const rows = await readRows(urlOf("counts"), question);
-    return { id, rows: rows.map(inUnitOf(view)).sort((one, other) => size(other) - size(one)), refusal: "" };
+    return { id, rows: [...rows].sort((one, other) => size(other) - size(one)), refusal: "" };
   } catch (error) {
     return { id, rows: [], refusal: refusalOf(error) };
   }

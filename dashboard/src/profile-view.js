@@ -1,6 +1,7 @@
 // Draws the page of a track, album, artist or label.
 import { linkTo, setting } from "./address.js";
 import { answerOf, isDoubtful, qualityOf } from "./answers.js";
+import { countsListeners } from "./api.js";
 import { showCompare } from "./compare.js";
 import { aim, bar, byId, el, fill, inputById, keep, say, showLinks } from "./dom.js";
 import { formatNumber } from "./figures.js";
@@ -114,10 +115,12 @@ function noteOn({ scene, figures, rollupRefusal }) {
     .join(" ");
 }
 
+/** @param {Row | undefined} row */
+const unitOf = (row) =>
+  row && countsListeners(row) ? `Daily listeners${Number(row.keys) > 1 ? " of its tracks" : ""}, added up` : "Events";
+
 /** @param {Figures} figures */
-function showTotals({ subjects, source: { id, view, type }, aligned, sharedMinutes, to, ongoing }) {
-  const listeners = `Daily listeners${id === "tracks" ? " of its tracks" : ""}, added up`;
-  const counted = (view.caps.per_key === 1 ? listeners : "Events") + (type ? ` (only ${type})` : "");
+function showTotals({ subjects, source: { type }, aligned, sharedMinutes, to, ongoing }) {
   keep(
     byId("profile-totals"),
     subjects.map((subject, place) => ({ id: subject.name, subject, place })),
@@ -147,13 +150,13 @@ function showTotals({ subjects, source: { id, view, type }, aligned, sharedMinut
           ? `${from === released ? "since release on" : "from"} ${from}`
           : `from ${from} to ${to}`;
       const gap = total?.missing_minutes ? `, less ${formatExactLength(total.missing_minutes)} without counts` : "";
-      fill(since, `${counted} ${span}${gap}`);
+      fill(since, `${unitOf(total)}${type ? ` (only ${type})` : ""} ${span}${gap}`);
     },
   );
 }
 
 /** @param {Figures} figures */
-function showParts({ breakdowns }) {
+function showParts({ breakdowns, subjects }) {
   fill(
     byId("profile-parts"),
     ...breakdowns.map(({ id, rows, refusal }) => {
@@ -175,7 +178,11 @@ function showParts({ breakdowns }) {
         "section",
         { className: "card" },
         el("h3", {}, `By ${id}`, more),
-        el("p", { className: "muted" }, refusal),
+        el(
+          "p",
+          { className: "muted" },
+          refusal || (rows[0] && unitOf(rows[0]) !== unitOf(subjects[0]?.total) && unitOf(rows[0])),
+        ),
         el("ol", {}, ...rows.slice(0, MOST_PARTS).map(line)),
       );
     }),

@@ -4,7 +4,7 @@ import { Problem, readRows, refusalOf, urlOf } from "./api.js";
 import { groupsAmong } from "./catalogue.js";
 import { subjectOf } from "./keys.js";
 import { daysOf, loadFigures } from "./profile-figures.js";
-import { sourcesOf } from "./sources.js";
+import { inZone, sourcesOf } from "./sources.js";
 import { formatMinute, parseMinute, startOfDay } from "./time.js";
 
 export const MOST_COMPARED = 4;
@@ -79,6 +79,16 @@ export const notFound = (kind, name) =>
   `There is no ${kind} "${name}" among those that you can see. Names must match exactly.`;
 
 /**
+ * Such a label exists, and its own rollup may have its figures.
+ * @param {unknown} error
+ * @returns {Row[]}
+ */
+function ifTooManyTracks(error) {
+  if (error instanceof Problem && error.status === 413) return [];
+  throw error;
+}
+
+/**
  * @param {Omit<Topic, "subjects">} topic
  * @param {string} name
  * @param {boolean} hasTracks whether a key counts its tracks, whose rows have what the catalogue says
@@ -90,7 +100,7 @@ async function describe({ scene: { minute, view, columns }, kind, zone, narrowed
   // The node knows the zones, and refuses one that does not exist.
   const question = { minute: formatMinute(minute), zone, keys: [{ [kind]: name, ...narrowed }], ...byDate };
   try {
-    const rows = hasTracks ? await readRows(urlOf("counts"), question) : [];
+    const rows = hasTracks ? await readRows(urlOf("counts"), question).catch(ifTooManyTracks) : [];
     const release = releaseOf(isTrack || kind === "album" ? rows : [], zone);
     const unknown = isTrack && rows.some((row) => !row.listed && columns.every((column) => !row[column]));
     const start = release.releasedAt ?? (release.released ? startOfDay(release.released, zone) : Infinity);
@@ -129,7 +139,7 @@ export async function loadProfile(scene, kind) {
   if (absent.includes(own)) throw new Problem(404, notFound(kind, own));
 
   const topic = { ...about, subjects };
-  const first = await attempt(topic, wanted);
+  const first = await attempt(topic, inZone(wanted, topic));
   const standIn = wanted !== tracks && !first.figures?.subjects[0]?.total && tracks;
   const read = standIn ? await attempt(topic, standIn) : first;
   const rollupRefusal = standIn ? first.refusal || "It has no count of these days that you can see." : "";

@@ -4,7 +4,7 @@ import { ifAbsent, readRows, urlOf } from "./api.js";
 import { detailOf, detailsOf, narrowedTo, showGroups } from "./catalogue.js";
 import { compareDays, dayUpTo } from "./comparison.js";
 import { aim, bar, byId, el, fill, keep, say, showLinks } from "./dom.js";
-import { formatChange, formatNumber, inUnitOf } from "./figures.js";
+import { formatChange, formatNumber } from "./figures.js";
 import { idOfKey, isWhole, keyOf, labelsOf, whatIsCounted } from "./keys.js";
 import { listing, narrowing } from "./scene.js";
 import { DAY, formatDay, formatLength, HOUR } from "./time.js";
@@ -64,13 +64,11 @@ export function rankingUrl(scene, rows, more) {
 export async function loadRanking(scene) {
   const { minute, view, group } = scene;
   const rising = isRising(scene);
-  const rows = (await readRows(rankingUrl(scene, ROWS))).map(inUnitOf(view));
+  const rows = await readRows(rankingUrl(scene, ROWS));
   const keys = rows.map((row) => Object.fromEntries(keyOf(row, view)));
   /** @param {number} last */
   const upTo = async (last) =>
-    isCompared(scene)
-      ? (await readRows(urlOf("counts"), { ...dayUpTo(last), keys }).catch(ifAbsent))?.map(inUnitOf(view))
-      : undefined;
+    isCompared(scene) ? await readRows(urlOf("counts"), { ...dayUpTo(last), keys }).catch(ifAbsent) : undefined;
   const [today, dayBefore] = await Promise.all([upTo(minute), upTo(minute - DAY)]);
   return rows.map((row, place) => ({
     key: group ? new Map([[group, String(row[group] ?? "")]]) : keyOf(row, view),
@@ -109,7 +107,7 @@ export function showRanking(scene, entries, charted) {
   list.show(scene);
   period.show(scene);
   showGroups(scene);
-  const sums = scene.group ? ` Each ${scene.group} adds up listed keys only, so it is too low.` : "";
+  const sums = entries.some(({ row }) => row.listed_only) ? " A sum without an upper end may lack unlisted keys." : "";
   const values = entries.flatMap(({ answer }) => answer?.value ?? []);
   const inOrder = values.every((value, place) => value <= (values[place - 1] ?? value));
   say("counted", whatIsCounted(scene.view) + sums + (inOrder ? "" : " The order is that of the counts after caps."));

@@ -1,7 +1,7 @@
 // Where a profile's figures come from: the sum of its tracks, or a rollup of its own, which has far less noise.
 import { setting } from "./address.js";
 import { haveSameFields, subjectOf, viewsOf } from "./keys.js";
-import { DAY, HOUR } from "./time.js";
+import { DAY, formatDay, HOUR, startOfDay } from "./time.js";
 
 const MINUTES_PER_RELEASE = { minutely: 1, watched: 1, hourly: HOUR, daily: DAY };
 /** A page may open with a rollup of this type. One of saves, say, is only offered. */
@@ -65,4 +65,16 @@ export function sourcesOf(scene, kind, narrowed) {
     all.find(({ type = MAIN_TYPE }) => type === MAIN_TYPE) ??
     all[0];
   return { all, tracks, wanted };
+}
+
+/**
+ * Where a zone's days end between a rollup's releases, only tracks can stand in for it, and those reach to the latest minute.
+ * @param {Source} source
+ * @param {{scene: Scene, zone: string}} topic
+ * @returns {Source}
+ */
+export function inZone(source, { scene: { minute }, zone }) {
+  const { view } = source;
+  const fits = startOfDay(formatDay(minute), zone) % MINUTES_PER_RELEASE[view.publish ?? "minutely"] === 0;
+  return fits ? source : { ...source, minute, view: { ...view, publish: "minutely" } };
 }

@@ -1,5 +1,6 @@
 // The chart of a profile: a line and its 95% interval for each subject, by the hour or the day.
 import { answerAsDrawn, qualityOf } from "./answers.js";
+import { countsListeners } from "./api.js";
 import { byId, el, fill, say } from "./dom.js";
 import { estimateOf, figureOf, formatNumber } from "./figures.js";
 import { areMostlyEstimated } from "./points.js";
@@ -48,15 +49,21 @@ function periodsOf({ subjects, hourly, aligned }) {
 
 /** @param {Figures} figures */
 export function showTrends(figures) {
-  const { subjects, hourly, aligned, source } = figures;
-  const { names, rows, places } = periodsOf(figures);
+  const { hourly, aligned, source } = figures;
+  // One subject's events must not be drawn beside another's listeners.
+  const listeners = figures.subjects.some(({ periods }) => periods.some(countsListeners));
+  const subjects = figures.subjects.map((one) => ({
+    ...one,
+    periods: one.periods.filter((row) => countsListeners(row) === listeners),
+  }));
+  const { names, rows, places } = periodsOf({ ...figures, subjects });
   const estimated = areMostlyEstimated(
     subjects.flatMap(({ periods }) => periods),
     "change",
   );
   say(
     "trends-legend",
-    `${estimated ? "Estimated events" : "Count after caps"} per ${hourly ? "hour" : "day"}, with 95% intervals. A ring marks a period that is unfinished or was delayed.${estimated ? " A gap is a period without an estimate: point at it for its count." : ""}${aligned ? " Each starts at its own release, so the dates set only how many days are shown." : ""}`,
+    `${estimated ? "Estimated events" : listeners ? "Listeners, each once a day," : "Count after caps"} per ${hourly ? "hour" : "day"}, with 95% intervals. A ring marks a period that is unfinished or was delayed.${estimated ? " A gap is a period without an estimate: point at it for its count." : ""}${aligned ? " Each starts at its own release, so the dates set only how many days are shown." : ""}`,
   );
   const frame = byId("trends");
   const size = () => ({ width: frame.clientWidth, height: frame.clientHeight });

@@ -12,7 +12,7 @@ export const PHONE = { viewport: { width: 360, height: 740 } };
  * A cluster and a browser for one file's tests. Any script error, breach of the content policy or request to an origin
  * that is not among `origins` fails the test.
  * @param {string} settings TOML
- * @param {string} start
+ * @param {string} [start] of a test clock
  */
 export async function startDashboard(settings, start) {
   const browser = await chromium.launch({

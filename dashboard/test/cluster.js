@@ -37,9 +37,9 @@ export async function findPorts() {
 }
 
 /**
- * Real nodes under `hushcount up`, on a test clock.
+ * Real nodes under `hushcount up`.
  * @param {string} settings TOML
- * @param {string} start
+ * @param {string} [start] of a test clock; without it, they follow the real one
  */
 export async function startCluster(settings, start) {
   const dir = mkdtempSync(join(tmpdir(), "hushcount-dashboard-"));
@@ -51,7 +51,8 @@ export async function startCluster(settings, start) {
     spawn(LAUNCHER, [...words, "--dir", clusterDir], { env, stdio: ["ignore", "ignore", "inherit"] });
 
   writeFileSync(settingsFile, settings);
-  const up = launch("up", "--port", String(await findPorts()), "--config", settingsFile, "--test-clock", start);
+  const clock = start ? ["--test-clock", start] : [];
+  const up = launch("up", "--port", String(await findPorts()), "--config", settingsFile, ...clock);
   const ended = once(up, "exit");
   process.once("exit", () => up.kill());
   await until(() => existsSync(join(clusterDir, "cluster.json")) || up.exitCode !== null);
@@ -115,7 +116,8 @@ export async function startCluster(settings, start) {
 
     /** @param {"SIGSTOP" | "SIGCONT"} signal */
     signalOwnNode: (signal) => process.kill(Number(nodes[0]?.pid), signal),
-    killOtherNodes: () => nodes.slice(1).forEach(({ pid }) => process.kill(pid, "SIGKILL")),
+    /** @param {"SIGSTOP" | "SIGCONT" | "SIGKILL"} signal */
+    signalOtherNodes: (signal) => nodes.slice(1).forEach(({ pid }) => process.kill(pid, signal)),
     async stop() {
       up.kill();
       await ended;

@@ -269,7 +269,7 @@ test("says how old the newest release is once the next is overdue", async () => 
 test("keeps the counts and says that releases are delayed when most nodes are gone", async () => {
   const page = await open({});
   await shows(page, "#key-name", "firstvinyl");
-  cluster.killOtherNodes();
+  cluster.signalOtherNodes("SIGKILL");
   await shows(page, "#delay", /Releases are delayed.*release 00:01 UTC stand/);
   await shows(page, "#freshness", "Delayed");
   await shows(page, "#ranking", "first");

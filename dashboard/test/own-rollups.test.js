@@ -48,3 +48,9 @@ test("adds up tracks, and says why, for days that the rollup does not have", asy
     await shows(page, "#profile-note", "These figures add up its tracks");
   }
 });
+
+test("opens with the rollup of a subject whose tracks are too many to add up", async () => {
+  const tracks = Array.from({ length: 250_001 }, (_, id) => ({ track: `a${id}`, artist: "Ada", artist_id: "7" }));
+  await cluster.call("operator", "catalogue", tracks);
+  await shows(await open({ page: "artist", name: "Ada", from: "2026-03-06" }), "#profile-totals .value", /^500$/);
+});

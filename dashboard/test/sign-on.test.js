@@ -84,4 +84,15 @@ describe("single sign-on at Keycloak", { skip: !existsSync(KEYCLOAK) && "a long 
     assert.match(stdout, /Heimweh/);
     assert.doesNotMatch(stdout, /Homesick/);
   });
+
+  test("an open page loses its counts once its group's access is revoked", async () => {
+    const page = await signIn("berlin");
+    await shows(page, "#ranking", "Heimweh");
+
+    await cluster.admin("token", "revoke", "germany");
+
+    await page.locator("#sign-in").waitFor();
+    assert.equal(await page.locator("#counts").isVisible(), false);
+    assert.equal(await page.evaluate(() => sessionStorage.length), 0);
+  });
 });
