@@ -175,9 +175,11 @@ public final class Api {
         copy(openBody(path, request()), out);
     }
 
-    /** The same for a {@link #query}. */
-    public void copy(String path, Object json, OutputStream out) throws IOException {
-        copy(openBody(path, posting(JSON, Json.write(json))), out);
+    /** The same for a {@link #query}. Returns the answer's headers. */
+    public HttpHeaders copy(String path, Object json, OutputStream out) throws IOException {
+        HttpResponse<InputStream> response = openBody(path, posting(JSON, Json.write(json)));
+        copy(response, out);
+        return response.headers();
     }
 
     private static void copy(HttpResponse<InputStream> response, OutputStream out) throws IOException {

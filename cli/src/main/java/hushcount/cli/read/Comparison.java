@@ -68,7 +68,12 @@ final class Comparison {
      * @param minutesOut from the release to the period's end
      * @param period as a table names it
      */
-    private record Line(Instant minute, @Nullable Long minutesOut, String period, String name, Answer answer) {}
+    private record Line(
+            Instant minute, @Nullable Long minutesOut, String period, String name, Answer answer, boolean listeners) {
+        Line withoutFigure() {
+            return new Line(minute, minutesOut, period, name, answer.withheld(Answer.Quality.UNKNOWN), listeners);
+        }
+    }
 
     /** @param options those of a series */
     void print(Api api, Map<String, String> key, Map<String, String> options, Display.Format format)
@@ -106,6 +111,11 @@ final class Comparison {
                     subjects,
                     Duration.ofMinutes(
                             Math.min(most, Objects.requireNonNull(first).toMinutes()))));
+        }
+        if (lines.stream().map(Line::listeners).distinct().count() > 1) {
+            notes.add(
+                    "The figures are of listeners. Those that could be given only as events are unknown: ask for them apart.");
+            lines.replaceAll(line -> line.listeners ? line : line.withoutFigure());
         }
         lines.sort(Comparator.comparingLong(
                 line -> line.minutesOut == null ? line.minute.getEpochSecond() : line.minutesOut));
@@ -190,15 +200,16 @@ final class Comparison {
     }
 
     private List<Line> linesOf(Api api, Subject subject, Api.Response response, List<JsonNode> rows) {
-        EarlierRelease.noteOn(response).ifPresent(notes::add);
+        EarlierRelease.noteOn(response.headers()).ifPresent(notes::add);
         notes.addAll(Misspellings.hints(api, subject.key, response, rows));
         Instant release = subject.release;
+        boolean listeners = Answer.areOfListeners(response);
         return rows.stream()
                 .map(row -> {
                     Instant minute = Instant.parse(row.required("minute").asString());
-                    Answer answer = Answer.of(row, Answer.areOfListeners(response));
+                    Answer answer = Answer.of(row, listeners);
                     if (release == null) {
-                        return new Line(minute, null, minute.toString(), subject.name, answer);
+                        return new Line(minute, null, minute.toString(), subject.name, answer, listeners);
                     }
                     long minutesOut = Duration.between(release, minute).toMinutes() + 1;
                     long before = Duration.between(
@@ -211,7 +222,7 @@ final class Comparison {
                             Duration.between(subject.firstMinute(), minute).plusMinutes(1));
                     String period =
                             before > 0 ? Durations.format(Duration.ofMinutes(before)) + " to " + end : "first " + end;
-                    return new Line(minute, minutesOut, period, subject.name, answer);
+                    return new Line(minute, minutesOut, period, subject.name, answer, listeners);
                 })
                 .toList();
     }

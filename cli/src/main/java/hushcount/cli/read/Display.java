@@ -52,7 +52,7 @@ final class Display {
     private void show(Api api, Api.Response response, Asked asked) {
         if (format != Format.TABLE) {
             System.out.print(response.text());
-            EarlierRelease.noteOn(response).ifPresent(System.err::println);
+            EarlierRelease.noteOn(response.headers()).ifPresent(System.err::println);
             return;
         }
         JsonNode answer = response.require();
@@ -71,7 +71,7 @@ final class Display {
         if (answer.has("sum") && rows.rows().size() > 1) {
             System.out.println("\nSum\n" + new TerminalRows(List.of(answer.get("sum")), listeners).table());
         }
-        EarlierRelease.noteOn(response).ifPresent(System.err::println);
+        EarlierRelease.noteOn(response.headers()).ifPresent(System.err::println);
         if (!rows.rows().isEmpty()) {
             System.err.println(rows.unit(asked.types));
         }

@@ -1,6 +1,6 @@
 package hushcount.cli.read;
 
-import hushcount.cli.api.Api;
+import java.net.http.HttpHeaders;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
@@ -11,12 +11,10 @@ import java.util.Optional;
 final class EarlierRelease {
     private EarlierRelease() {}
 
-    static Optional<String> noteOn(Api.Response response) {
-        return response.headers()
-                .firstValue("Hushcount-Rollup")
-                .flatMap(rollup -> response.headers()
-                        .firstValue("Hushcount-Latest")
-                        .map(latest -> note(rollup, Instant.parse(latest))));
+    static Optional<String> noteOn(HttpHeaders headers) {
+        return headers.firstValue("Hushcount-Rollup")
+                .flatMap(rollup ->
+                        headers.firstValue("Hushcount-Latest").map(latest -> note(rollup, Instant.parse(latest))));
     }
 
     private static String note(String rollup, Instant latest) {

@@ -176,6 +176,9 @@ public final class GetCommand implements Callable<Integer> {
     private ObjectNode body(Api api, boolean series) throws IOException {
         Instant release = releaseOfKeys(api);
         Map<String, String> fields = Question.about(key).parameters();
+        if (file == null) {
+            Filters.requireKnown(api, fields.keySet(), groupBy, release);
+        }
         ObjectNode body = Json.MAPPER.createObjectNode();
         body.set(
                 "keys",
@@ -193,10 +196,7 @@ public final class GetCommand implements Callable<Integer> {
         if (minute != null && !minute.equals("latest")) {
             return through(minute);
         }
-        String end = day != null ? day.toString() : to;
-        return end == null || end.equals("latest")
-                ? ReleaseWalk.latest(api)
-                : ReleaseWalk.latestUpTo(api, through(end));
+        return ReleaseWalk.latestUpTo(api, day != null ? day.toString() : to, zone);
     }
 
     private Instant through(String time) {

@@ -4,13 +4,10 @@ import hushcount.cli.api.Api;
 import hushcount.cli.api.Failure;
 import hushcount.cli.api.WholeFile;
 import hushcount.formats.output.RowFormat;
-import hushcount.privacy.WatchList;
 import java.time.ZoneId;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -36,15 +33,19 @@ final class PeriodExport {
             throw Failure.misuse(
                     "--per needs a label, artist, album or track, such as label=Harbour, and takes no --search");
         }
-        Map<String, Object> body = new HashMap<>(
-                Map.of("keys", List.of(subject), "group_by", fields(api, choice, subject), "from", from, "per", per));
+        List<String> fields = fields(api, choice, subject);
+        Filters.requireKnown(api, subject.keySet(), fields, ReleaseWalk.latestUpTo(api, to, zone));
+        Map<String, Object> body =
+                new HashMap<>(Map.of("keys", List.of(subject), "group_by", fields, "from", from, "per", per));
         if (to != null) {
             body.put("to", to);
         }
         if (zone != null) {
             body.put("zone", zone.toString());
         }
-        return out -> api.copy("/v1/series?error_parts=true&format=" + format.extension(), body, out);
+        return out -> EarlierRelease.noteOn(
+                        api.copy("/v1/series?error_parts=true&format=" + format.extension(), body, out))
+                .ifPresent(System.err::println);
     }
 
     private static List<String> fields(Api api, KeyChoice choice, Map<String, String> subject) {
@@ -60,24 +61,8 @@ final class PeriodExport {
         List<String> filters = subject.keySet().stream()
                 .filter(name -> !columns.contains(name))
                 .toList();
-        requireKeyFields(api, filters);
         return Stream.concat(Stream.of(catalogue.required("field").asString()), filters.stream())
                 .distinct()
                 .toList();
-    }
-
-    /** The node would take any other name for a mere label, and give all events under it. */
-    private static void requireKeyFields(Api api, List<String> names) {
-        Set<String> fields = new TreeSet<>(Set.of(WatchList.FIELD));
-        api.read("/v1/privacy")
-                .require()
-                .findValues("key")
-                .forEach(key -> key.forEach(field -> fields.add(field.asString())));
-        for (String name : names) {
-            if (!fields.contains(name)) {
-                throw new Failure("neither a key nor the catalogue has \"" + name
-                        + "\". For a field of earlier days, give --key.");
-            }
-        }
     }
 }

@@ -3,11 +3,15 @@ package hushcount.cli.read;
 import hushcount.cli.api.Api;
 import hushcount.cli.api.Deadline;
 import hushcount.cli.api.Failure;
+import hushcount.cli.api.Times;
 import hushcount.formats.Json;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** Hands the published minutes of a range to a sink, in order and each once. */
@@ -50,6 +54,13 @@ public final class ReleaseWalk {
         }
         Instant latest = latest(api);
         return minute.isBefore(latest) ? minute : latest;
+    }
+
+    /** The same for an end as it was typed, if one was. */
+    static Instant latestUpTo(Api api, @Nullable String end, @Nullable ZoneId zone) {
+        return end == null || end.equals("latest")
+                ? latest(api)
+                : latestUpTo(api, Times.through(end, zone == null ? ZoneOffset.UTC : zone));
     }
 
     /** Of a minute that was published. */

@@ -10,6 +10,7 @@ import hushcount.cli.report.Report.Line;
 import hushcount.cli.report.Report.Part;
 import hushcount.cli.report.Report.Section;
 import hushcount.privacy.WatchList;
+import hushcount.server.read.release.Counted;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.ArrayList;
@@ -19,8 +20,9 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** Asks the cluster for the figures of one part of a report. Each is its own look-up, since only the cluster knows the error of a sum. */
@@ -58,22 +60,16 @@ final class PartReader {
     Part read(String type) {
         JsonNode total = response.require().required("sum");
         boolean listeners = Answer.areOfListeners(response);
-        List<Line> movement = days.areOver()
-                ? lines(
-                        "the period before",
-                        overAllDays("/v1/movers", List.of()),
-                        (_, answer) -> new Line("", "", answer))
-                : List.of();
-        List<Section> sections = new ArrayList<>(List.of(byDay()));
+        Answer movement = days.areOver() ? movement() : null;
+        List<Section> sections = new ArrayList<>(sections(Report.DAY, byDay()));
         boolean ownArtists = subject.keySet().equals(Set.of(LABEL, TYPE))
                 && rollupsOfOwnType(Set.of(ARTIST)).anyMatch(rollup -> rollup.countsListeners() == listeners);
         if (ownArtists) {
-            sections.add(artistsByTheirRollup());
+            sections.addAll(sections(ARTIST, artistsByTheirRollup()));
         }
         breakdowns().stream()
                 .filter(name -> !(ownArtists && name.equals(ARTIST)))
-                .forEach(name -> sections.add(by(name)));
-        sections.removeIf(section -> section.lines().isEmpty());
+                .forEach(name -> sections.addAll(sections(name, by(name))));
         String unit = new TerminalRows(List.of(total), listeners)
                         .unit(Stream.ofNullable(subject.get(TYPE)).toList())
                 + (ownArtists ? " An artist's figure takes in any tracks on other labels." : "");
@@ -87,9 +83,34 @@ final class PartReader {
                 heading,
                 unit,
                 Answer.of(total, listeners),
-                movement.isEmpty() ? null : movement.getFirst().answer(),
+                movement,
                 total.required("missing_minutes").asLong(),
                 sections);
+    }
+
+    private @Nullable Answer movement() {
+        List<Line> lines = lines("the period before", overAllDays("/v1/movers", List.of()), _ -> "");
+        if (lines.stream().anyMatch(line -> line.unit() != unitOf(response))) {
+            notes.add("Left out the period before: it has no count of %s."
+                    .formatted(unitOf(response).word()));
+            return null;
+        }
+        return lines.isEmpty() ? null : lines.getFirst().answer();
+    }
+
+    /** One for each unit among the lines, since a rollup of listeners may answer one question, and tracks the next. */
+    private List<Section> sections(String by, List<Line> lines) {
+        return Stream.of(Counted.values())
+                .map(unit -> new Section(
+                        by,
+                        unit == unitOf(response) ? null : unit,
+                        lines.stream().filter(line -> line.unit() == unit).toList()))
+                .filter(section -> !section.lines().isEmpty())
+                .toList();
+    }
+
+    private static Counted unitOf(Api.Response answer) {
+        return Answer.areOfListeners(answer) ? Counted.LISTENERS : Counted.EVENTS;
     }
 
     /** The catalogue's groups below the subject, and then every key field that the subject leaves open. */
@@ -143,21 +164,21 @@ final class PartReader {
     }
 
     /** A label's rollup cannot be divided. So its tracks name its artists, and each is read from the artists' rollup. */
-    private Section artistsByTheirRollup() {
+    private List<Line> artistsByTheirRollup() {
         Api.Response named =
                 overAllDays("/v1/counts", List.of(Map.of(LABEL, subject.getOrDefault(LABEL, ""))), List.of(ARTIST));
-        List<Map<String, String>> artists = section(ARTIST, named).lines().stream()
+        List<Map<String, String>> artists = linesBy(ARTIST, named).stream()
                 .filter(line -> !line.name().isEmpty())
                 .map(line -> Map.of(ARTIST, line.name(), TYPE, subject.getOrDefault(TYPE, "")))
                 .toList();
-        return largestFirst(ARTIST, artists.isEmpty() ? List.of() : answerable(artists));
+        return largestFirst(artists.isEmpty() ? List.of() : answerable(artists));
     }
 
     /** One artist who is refused, such as one whom a scope hides, refuses the whole look-up. Halving finds the others. */
     private List<Line> answerable(List<Map<String, String>> artists) {
         Api.Response answer = overAllDays("/v1/counts", artists, List.of(ARTIST));
         if (artists.size() == 1 || !UNANSWERABLE.contains(answer.status())) {
-            return lines("the artist " + artists.getFirst().get(ARTIST), answer, lineBy(ARTIST));
+            return lines("the artist " + artists.getFirst().get(ARTIST), answer, valueOf(ARTIST));
         }
         int half = artists.size() / 2;
         return Stream.of(artists.subList(0, half), artists.subList(half, artists.size()))
@@ -165,49 +186,34 @@ final class PartReader {
                 .toList();
     }
 
-    private Section byDay() {
+    private List<Line> byDay() {
         Api.Response series = ask(
                 "/v1/series", List.of(subject), List.of(), Map.of("from", days.first(), "to", days.end(), "per", "1d"));
-        return new Section(
-                Report.DAY,
-                lines(
-                        "the days",
-                        series,
-                        (row, answer) -> new Line(
-                                LocalDate.ofInstant(
-                                                Instant.parse(
-                                                        row.required("minute").asString()),
-                                                days.zone())
-                                        .toString(),
-                                "",
-                                answer)));
+        return lines(
+                "the days",
+                series,
+                row -> LocalDate.ofInstant(Instant.parse(row.required("minute").asString()), days.zone())
+                        .toString());
     }
 
-    private Section by(String name) {
-        return section(name, overAllDays("/v1/counts", List.of(name)));
+    private List<Line> by(String name) {
+        return linesBy(name, overAllDays("/v1/counts", List.of(name)));
     }
 
-    private Section section(String name, Api.Response rows) {
-        return largestFirst(name, lines("the rows by " + name, rows, lineBy(name)));
+    private List<Line> linesBy(String name, Api.Response rows) {
+        return largestFirst(lines("the rows by " + name, rows, valueOf(name)));
     }
 
-    private static BiFunction<JsonNode, Answer, Line> lineBy(String name) {
-        return (row, answer) -> {
-            String value = row.path(name).asString("");
-            return row.has("title")
-                    ? new Line(row.get("title").asString(), value, answer)
-                    : new Line(value, "", answer);
-        };
+    private static Function<JsonNode, String> valueOf(String name) {
+        return row -> row.path(name).asString("");
     }
 
-    private static Section largestFirst(String name, List<Line> lines) {
-        return new Section(
-                name,
-                lines.stream()
-                        .sorted(Comparator.comparingLong(
-                                        (Line line) -> line.answer().figure().asLong(0))
-                                .reversed())
-                        .toList());
+    private static List<Line> largestFirst(List<Line> lines) {
+        return lines.stream()
+                .sorted(Comparator.comparingLong(
+                                (Line line) -> line.answer().figure().asLong(0))
+                        .reversed())
+                .toList();
     }
 
     private boolean isAnswered(String part, Api.Response answer) {
@@ -218,7 +224,7 @@ final class PartReader {
         return !refused;
     }
 
-    private List<Line> lines(String part, Api.Response rows, BiFunction<JsonNode, Answer, Line> line) {
+    private List<Line> lines(String part, Api.Response rows, Function<JsonNode, String> nameOf) {
         if (!isAnswered(part, rows)) {
             return List.of();
         }
@@ -226,7 +232,11 @@ final class PartReader {
         return rows.require()
                 .required("rows")
                 .valueStream()
-                .map(row -> line.apply(row, Answer.of(row, listeners)))
+                .map(row -> new Line(
+                        row.path("title").asString(nameOf.apply(row)),
+                        row.has("title") ? nameOf.apply(row) : "",
+                        Answer.of(row, listeners),
+                        unitOf(rows)))
                 .toList();
     }
 

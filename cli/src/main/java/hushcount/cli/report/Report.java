@@ -6,6 +6,7 @@ import hushcount.cli.read.Answer;
 import hushcount.formats.output.Column;
 import hushcount.formats.output.RowFormat;
 import hushcount.formats.output.RowWriter;
+import hushcount.server.read.release.Counted;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
@@ -23,7 +24,7 @@ record Report(Map<String, String> subject, Days days, List<Part> parts, List<Str
     static final String DAY = "day";
 
     /**
-     * Figures that have one unit.
+     * A total, and the figures that divide it.
      *
      * @param type the one that it counts, if the report's subject names none; or else empty
      * @param heading what its total counts, in a few words
@@ -49,11 +50,14 @@ record Report(Map<String, String> subject, Days days, List<Part> parts, List<Str
         }
     }
 
-    /** @param by the field or column whose values its lines are */
-    record Section(String by, List<Line> lines) {}
+    /**
+     * @param by the field or column whose values its lines are
+     * @param otherUnit null if it has the unit of its part's total
+     */
+    record Section(String by, @Nullable Counted otherUnit, List<Line> lines) {}
 
     /** @param id a track's own, where the name is its title */
-    record Line(String name, String id, Answer answer) {}
+    record Line(String name, String id, Answer answer, Counted unit) {}
 
     void writeCsv(OutputStream out) throws IOException {
         // Without the byte-order mark, Excel misreads names with accents.
@@ -71,8 +75,9 @@ record Report(Map<String, String> subject, Days days, List<Part> parts, List<Str
                 rows.write(part.movement.cellsAfter(watched, prefix + "movement", title, ""));
             }
             for (Section section : part.sections) {
+                String suffix = section.otherUnit == null ? "" : "_" + section.otherUnit.word();
                 for (Line line : section.lines) {
-                    rows.write(line.answer.cellsAfter(watched, prefix + section.by, line.name, line.id));
+                    rows.write(line.answer.cellsAfter(watched, prefix + section.by + suffix, line.name, line.id));
                 }
             }
         }

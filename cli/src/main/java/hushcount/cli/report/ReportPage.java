@@ -84,7 +84,7 @@ record ReportPage(Report report) {
                         .limit(MOST_LINES)
                         .toList();
         long widest = shown.stream().mapToLong(line -> barEnd(line.answer())).reduce(1, Math::max);
-        StringBuilder html = new StringBuilder("<h2>By " + Html.escape(section.by()) + "</h2>\n");
+        StringBuilder html = new StringBuilder("<h2>By " + Html.escape(section.by()) + unitOf(section) + "</h2>\n");
         if (!shown.isEmpty()) {
             html.append(
                     "<table><tr><td></td><th>Figure</th><td class=\"bar\"></td><th>95% interval</th><th>Quality</th></tr>\n");
@@ -112,6 +112,14 @@ record ReportPage(Report report) {
                                 Locale.ROOT,
                                 "<p class=\"faint\">Not shown: %,d that are smaller, or cannot be told from zero. The CSV file has them all.</p>\n",
                                 more));
+    }
+
+    private static String unitOf(Section section) {
+        return switch (section.otherUnit()) {
+            case null -> "";
+            case EVENTS -> ": events, not listeners";
+            case LISTENERS -> ": daily listeners, not events";
+        };
     }
 
     private static long barEnd(Answer answer) {

@@ -122,11 +122,11 @@ final class ReadEndpoints {
         String since = query.option("since");
         Catalogue catalogue = access.catalogue(exchange.token());
         Function<Release, Table> lookUp = release -> {
-            Period period = periodOf(query.fields().keySet(), times.since(since, named(exchange, release)));
+            Period period = periodOf(fieldsOf(query, release), times.since(since, named(exchange, release)));
             return lookUps(exchange, List.of(new Stop(release, period))).one(release, period, query.fields());
         };
-        Function<Release, Table> atNewest = latest -> lookUp.apply(
-                new NewestRelease(exchange.reply(), latest, query.fields().keySet()).since(since, times));
+        Function<Release, Table> atNewest = latest ->
+                lookUp.apply(new NewestRelease(exchange.reply(), latest, fieldsOf(query, latest)).since(since, times));
         // A sum may be too large to read on a guess at the latest release.
         Table row = minute != null
                 ? lookUp.apply(releases.at(minute))
@@ -174,7 +174,7 @@ final class ReadEndpoints {
     private void series(Exchange exchange) throws IOException {
         Query query = new Query(exchange, releases.keyFields());
         RowFormat format = query.format(RowFormat.JSON);
-        Timeline timeline = timeline(exchange, query, _ -> query.fields().keySet());
+        Timeline timeline = timeline(exchange, query, day -> fieldsOf(query, day));
         send(
                 exchange,
                 PeriodStarts.addTo(lookUps(exchange, timeline.stops()).series(timeline, query.fields()), timeline),
@@ -245,6 +245,10 @@ final class ReadEndpoints {
 
     private static @Nullable Period periodOf(Set<String> fields, @Nullable Period asked) {
         return asked == null ? null : asked.readBy(fields);
+    }
+
+    private static Set<String> fieldsOf(Query query, Release day) {
+        return day.keys().unlessFilteredOut(query.fields().keySet(), query.fields());
     }
 
     private Set<String> fieldsOf(Exchange exchange, KeyListBody body, Release day) {

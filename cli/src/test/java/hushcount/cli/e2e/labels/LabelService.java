@@ -42,6 +42,10 @@ final class LabelService implements AutoCloseable {
                 .formatted(String.join("\", \"", fields));
     }
 
+    static String listenersBy(String... fields) {
+        return fromCatalogue(fields) + "points = 100\nper_key = 1\n";
+    }
+
     static Instant at(String dayAndTime) {
         return Instant.parse("2026-03-" + dayAndTime + ":00Z");
     }

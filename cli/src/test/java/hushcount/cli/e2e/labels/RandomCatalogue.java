@@ -52,17 +52,28 @@ final class RandomCatalogue {
                 track, artist, artist + " " + random.nextInt(2), label, anyOf(List.of(OUT, OUT, OUT, TO_COME)));
     }
 
-    void change() {
+    /** Moves some track to the other label, and returns it. */
+    String moveTrack() {
         Entry one = anyOf(entries);
         String other = one.label.equals("Harbour") ? "Rival" : "Harbour";
+        replace(
+                old -> old.track.equals(one.track),
+                old -> new Entry(old.track, old.artist, old.album, other, old.released));
+        return one.track;
+    }
+
+    void withdraw(String track) {
+        entries.removeIf(old -> old.track.equals(track));
+        refill();
+    }
+
+    void change() {
+        Entry one = anyOf(entries);
         switch (random.nextInt(8)) {
             case 0 -> entries.add(newEntry(anyOf(TRACKS)));
             case 1 -> entries.add(new Entry(one.track, anyOf(entries).artist, one.album, one.label, one.released));
             case 2 -> entries.add(new Entry(one.track, one.artist, "Secret " + random.nextInt(9), one.label, TO_COME));
-            case 3 ->
-                replace(
-                        old -> old.track.equals(one.track),
-                        old -> new Entry(old.track, old.artist, old.album, other, old.released));
+            case 3 -> moveTrack();
             case 4 ->
                 replace(
                         old -> old.artist.equals(one.artist),
@@ -72,8 +83,12 @@ final class RandomCatalogue {
                         old -> old.album.equals(one.album),
                         old -> new Entry(old.track, old.artist, old.album, old.label, one.isOut() ? TO_COME : OUT));
             case 6 -> entries.remove(one);
-            default -> entries.removeIf(old -> old.track.equals(one.track));
+            default -> withdraw(one.track);
         }
+        refill();
+    }
+
+    private void refill() {
         while (entries.size() < 6) {
             entries.add(newEntry(anyOf(TRACKS)));
         }

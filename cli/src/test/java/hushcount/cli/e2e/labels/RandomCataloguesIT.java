@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +22,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * While the catalogue and the rollups change at random from day to day, each figure is that of the events or is null for a reason,
+ * While the catalogue and the rollups change at random from day to day, each figure is true in its named unit or is null for a reason,
  * and each token gets all that is its own and nothing else. {@code -Dseeds=50} runs more histories.
  */
 class RandomCataloguesIT {
@@ -33,6 +34,7 @@ class RandomCataloguesIT {
     private final List<List<Entry>> stored = new ArrayList<>();
     private final Map<Instant, Truth.Day> days = new TreeMap<>();
     private final List<Truth.Plays> plays = new ArrayList<>();
+    private final Set<Set<String>> ofListeners = new HashSet<>();
     private Random random;
 
     static IntStream seeds() {
@@ -45,6 +47,9 @@ class RandomCataloguesIT {
             throws IOException {
         random = new Random(seed);
         String mainKey = seed % 2 == 0 ? "key = [\"track\", \"region\"]\n" : "key = [\"region\", \"track\"]\n";
+        for (int rollup = seed % 2; rollup < RandomReads.KEYS.size(); rollup += 2) {
+            ofListeners.add(Set.copyOf(RandomReads.KEYS.get(rollup)));
+        }
         RandomCatalogue catalogue = new RandomCatalogue(random);
         try (LabelService service = new LabelService(work, mainKey + LabelService.BY_TRACK)) {
             List<RandomReads> readers = List.of(
@@ -55,7 +60,7 @@ class RandomCataloguesIT {
             plan(FIRST_DAY, service, mainKey, catalogue);
             for (int day = 0; day < DAYS; day++) {
                 playAt(hourOf(day, 5), service);
-                IntStream.range(0, CHANGES_A_DAY).forEach(_ -> catalogue.change());
+                changeInSteps(service, catalogue);
                 plan(hourOf(day + 1, 0), service, mainKey, catalogue);
                 playAt(hourOf(day, 20), service);
                 service.advanceTo(hourOf(day, 21));
@@ -63,6 +68,10 @@ class RandomCataloguesIT {
                     Truth.Period period = periodUpTo(day);
                     readers.parallelStream().forEach(reader -> reader.check(period));
                 }
+                readers.get(1)
+                        .checkReport(
+                                service.cli(Role.ANALYST),
+                                hourOf(random.nextInt(day + 1), 21).minusSeconds(60));
             }
         } catch (AssertionError wrong) {
             throw new AssertionError("With the days " + days + ": " + wrong.getMessage(), wrong);
@@ -70,7 +79,28 @@ class RandomCataloguesIT {
     }
 
     private RandomReads reader(Api api, String label, boolean seesAhead) {
-        return new RandomReads(new Random(random.nextLong()), api, new Truth(label, seesAhead, stored, days, plays));
+        return new RandomReads(
+                new Random(random.nextLong()), api, new Truth(label, seesAhead, stored, days, ofListeners, plays));
+    }
+
+    /** No day is counted with the editions between the steps. */
+    private void changeInSteps(LabelService service, RandomCatalogue catalogue) throws IOException {
+        String moved = catalogue.moveTrack();
+        store(service, catalogue);
+        if (random.nextBoolean()) {
+            catalogue.withdraw(moved);
+        }
+        for (int step = 0; step < CHANGES_A_DAY; step++) {
+            if (random.nextBoolean()) {
+                store(service, catalogue);
+            }
+            catalogue.change();
+        }
+    }
+
+    private void store(LabelService service, RandomCatalogue catalogue) throws IOException {
+        service.store(catalogue.csv());
+        stored.add(catalogue.edition());
     }
 
     private void plan(Instant day, LabelService service, String mainKey, RandomCatalogue catalogue) throws IOException {
@@ -78,13 +108,16 @@ class RandomCataloguesIT {
         Set<Set<String>> rollups = new HashSet<>();
         for (List<String> fields : RandomReads.KEYS) {
             if (random.nextInt(6) > 0) {
-                settings.append(LabelService.fromCatalogue(fields.toArray(String[]::new)));
+                String[] key = fields.toArray(String[]::new);
+                settings.append(
+                        ofListeners.contains(Set.copyOf(fields))
+                                ? LabelService.listenersBy(key)
+                                : LabelService.fromCatalogue(key));
                 rollups.add(Set.copyOf(fields));
             }
         }
         service.apply(settings.toString());
-        service.store(catalogue.csv());
-        stored.add(catalogue.edition());
+        store(service, catalogue);
         days.put(day, new Truth.Day(catalogue.edition(), rollups));
     }
 
@@ -93,7 +126,11 @@ class RandomCataloguesIT {
         for (String track : RandomCatalogue.TRACKS) {
             for (String region : List.of("US", "DE")) {
                 int listeners = random.nextInt(10, 60);
-                service.send(listeners, region, "play", track);
+                service.send(
+                        listeners,
+                        region,
+                        "play",
+                        Collections.nCopies(Truth.PLAYS_EACH, track).toArray(String[]::new));
                 plays.add(new Truth.Plays(time, track, region, listeners));
             }
         }

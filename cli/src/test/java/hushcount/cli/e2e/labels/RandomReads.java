@@ -3,17 +3,24 @@ package hushcount.cli.e2e.labels;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.cli.api.Api;
+import hushcount.cli.e2e.Cli;
 import hushcount.cli.e2e.labels.RandomCatalogue.Entry;
 import hushcount.cli.e2e.labels.Truth.Period;
 import hushcount.formats.Json;
+import hushcount.server.read.release.Counted;
+import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
@@ -33,6 +40,8 @@ final class RandomReads {
     private final Api api;
     private final Truth truth;
     private String question = "";
+    /** The last that an answer named. A stream names none, and has that of the download before it. */
+    private Counted unit = Counted.EVENTS;
 
     RandomReads(Random random, Api api, Truth truth) {
         this.random = random;
@@ -66,12 +75,41 @@ final class RandomReads {
         checkSums(List.of(key), get("/v1/series", key, series));
         checkSums(pair, post("/v1/counts", pair, List.of(), change));
         checkSums(pair, post("/v1/series", pair, List.of(), series));
-        checkMovers(pair, period.last());
+        // Beside a rollup of events, one of listeners gives movers its estimate, which is not exact.
+        boolean isMixed = truth.ofListeners().contains(key.keySet())
+                != truth.ofListeners().contains(pair.getLast().keySet());
+        checkMovers(isMixed ? List.of(key) : pair, period.last());
         checkTracksOf(key, change, period);
         if (truth.daysOf(Period.dayUpTo(period.last()))
                 .allMatch(day -> day.rollups().contains(Set.copyOf(fields)))) {
             checkListings(fields, change, period.last());
         }
+    }
+
+    /** A day's report is put together from many answers. Its total, its day and its tracks must each be in the unit that it names. */
+    void checkReport(Cli cli, Instant lastMinute) throws IOException {
+        Map<String, String> key = keyOf(List.of(anyOf(RandomCatalogue.COLUMNS)));
+        if (!truth.hasNow(key)) {
+            return;
+        }
+        LocalDate day = LocalDate.ofInstant(lastMinute, ZoneOffset.UTC);
+        WrittenReport report =
+                WrittenReport.of(cli, key.entrySet().iterator().next().toString(), day.toString(), "UTC");
+        Counted ofTotal = report.page().contains("Daily listeners, added up") ? Counted.LISTENERS : Counted.EVENTS;
+        Map<String, Counted> units =
+                Map.of("total", ofTotal, "day", ofTotal, "track", ofTotal, "track_events", Counted.EVENTS);
+        Map<String, Long> sums = report.csv()
+                .lines()
+                .map(line -> line.split(",", -1))
+                .filter(cells -> units.containsKey(cells[0]))
+                .collect(Collectors.groupingBy(
+                        cells -> cells[0], Collectors.summingLong(cells -> Long.parseLong(cells[3]))));
+        assertThat(sums)
+                .as(report.csv())
+                .hasSize(3)
+                .allSatisfy((by, sum) -> assertThat(sum)
+                        .as(by)
+                        .isIn(truth.figuresOf(List.of(key), Period.dayUpTo(lastMinute), units.get(by))));
     }
 
     private void checkSums(List<Map<String, String>> keys, Api.Response answer) {
@@ -161,7 +199,7 @@ final class RandomReads {
                     .as("a reason for null in %s", question)
                     .isTrue();
         } else {
-            assertThat(figure.asLong()).as("%s of %s", period, question).isIn(truth.figuresOf(keys, period));
+            assertThat(figure.asLong()).as("%s of %s", period, question).isIn(truth.figuresOf(keys, period, unit));
         }
     }
 
@@ -181,6 +219,9 @@ final class RandomReads {
     /** A refusal may repeat the question. */
     private Api.Response withoutForbiddenNames(String asked, Api.Response answer) {
         question = "%s by label=%s, ahead=%s: %s".formatted(asked, truth.label(), truth.seesAhead(), answer.body());
+        answer.headers()
+                .firstValue(Counted.HEADER)
+                .ifPresent(word -> unit = Counted.valueOf(word.toUpperCase(Locale.ROOT)));
         assertThat(truth.forbiddenNames())
                 .as(question)
                 .filteredOn(name -> answer.status() == 200 || !asked.contains(name))

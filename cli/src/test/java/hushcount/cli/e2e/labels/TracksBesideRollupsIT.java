@@ -6,13 +6,12 @@ import static hushcount.cli.e2e.labels.LabelService.fromCatalogue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.cli.e2e.Cli;
-import hushcount.fixtures.KnownBug;
 import hushcount.server.identity.Role;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -34,12 +33,14 @@ class TracksBesideRollupsIT {
         String labels = fromCatalogue("label") + DAILY.formatted(4);
         String labelsPlays = fromCatalogue("label", "type") + PLAYS + DAILY.formatted(4);
         String artistsListeners = fromCatalogue("artist", "type") + PLAYS + DAILY.formatted(1);
-        service = new LabelService(work, BY_TRACK + BY_TYPE + labels + labelsPlays + artistsListeners);
+        service = new LabelService(
+                work, BY_TRACK + BY_TYPE + labels + labelsPlays + artistsListeners + fromCatalogue("label", "region"));
         service.store("track,artist,label\nt1,Ada,Harbour\nt2,Bo,Harbour\nt3,Ada,Rival\n");
         service.advanceTo("06T12:00");
         service.play(150, "t1", "t1", "t2", "t2");
         service.advanceTo("07T03:00");
         service.play(100, "t1");
+        service.send(40, "US", "save", "t2");
         service.advanceTo("07T09:00");
     }
 
@@ -49,14 +50,8 @@ class TracksBesideRollupsIT {
     }
 
     private String reportIn(String zone) throws IOException {
-        Cli cli = service.cli(Role.ANALYST);
-        String file = cli.run("report", "label=Harbour", "--from", "2026-03-06", "--to", "2026-03-06", "--zone", zone)
-                .ok()
-                .lines()
-                .filter(name -> name.endsWith(".csv"))
-                .findFirst()
-                .orElseThrow();
-        return Files.readString(cli.workDir().resolve(file));
+        return WrittenReport.of(service.cli(Role.ANALYST), "label=Harbour", "2026-03-06", zone)
+                .csv();
     }
 
     @Test
@@ -66,6 +61,42 @@ class TracksBesideRollupsIT {
                 .ok();
 
         assertThat(rows.lines()).anySatisfy(row -> assertThat(row).contains("2026-03-07T08:59", "t1", ",100,"));
+    }
+
+    @Test
+    void aTypeThatTheRollupLeavesOutIsReadAtTheLatestRelease() {
+        assertThat(service.read("count", "counts?label=Harbour&type=save")).containsExactly("40");
+        assertThat(export("label=Harbour", "type=save", "--key=label,type").ok())
+                .contains("2026-03-07T08:59");
+    }
+
+    @Test
+    void soIsAMinutelyRollupThatDividesADailyOne() {
+        assertThat(export("label=Harbour", "--key=label,region").ok()).contains("2026-03-07T08:59");
+    }
+
+    @Test
+    void anExportThatEndsWithItsRollupSaysSo() {
+        assertThat(export("label=Harbour", "type=play", "--key=label,type").err())
+                .contains("ends with the UTC day 2026-03-06");
+    }
+
+    @Test
+    void anUnknownFilterIsRefusedAlsoIfItIsGroupedBy() {
+        String refusal = "nor the catalogue has \"country\"";
+
+        assertThat(export("label=Harbour", "country=DE", "--key=track,country").err())
+                .contains(refusal);
+        assertThat(service.cli(Role.ANALYST)
+                        .run("get", "artist=Ada", "country=DE", "--group-by=country")
+                        .err())
+                .contains(refusal);
+    }
+
+    private Cli.Run export(String... words) {
+        return service.cli(Role.ANALYST)
+                .run(Stream.concat(Stream.of("export", "--per=1d", "--from=2026-03-06"), Stream.of(words))
+                        .toArray());
     }
 
     @Test
@@ -79,7 +110,6 @@ class TracksBesideRollupsIT {
     }
 
     @Test
-    @KnownBug(ids = "A378", shownBy = "two artists with the same audience")
     void aLookUpHasOneUnit() {
         var keys = List.of(Map.of("artist", "Ada", "type", "play"), Map.of("artist", "Bo", "type", "play"));
         List<String> counts = column(

@@ -3,8 +3,10 @@ package hushcount.cli.e2e.labels;
 import static java.time.temporal.ChronoUnit.DAYS;
 
 import hushcount.cli.e2e.labels.RandomCatalogue.Entry;
+import hushcount.server.read.release.Counted;
 import java.time.Instant;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -19,11 +21,26 @@ import java.util.stream.Stream;
  * @param label the reader's scope; empty for none
  * @param stored every edition, the present one last
  * @param days by their midnights
+ * @param ofListeners the rollups that count listeners
  */
-record Truth(String label, boolean seesAhead, List<List<Entry>> stored, Map<Instant, Day> days, List<Plays> plays) {
+record Truth(
+        String label,
+        boolean seesAhead,
+        List<List<Entry>> stored,
+        Map<Instant, Day> days,
+        Set<Set<String>> ofListeners,
+        List<Plays> plays) {
+    static final int PLAYS_EACH = 2;
+
     record Day(List<Entry> edition, Set<Set<String>> rollups) {}
 
-    record Plays(Instant time, String track, String region, int count) {}
+    record Plays(Instant time, String track, String region, int listeners) {
+        long in(Counted unit) {
+            return unit == Counted.LISTENERS ? listeners : (long) PLAYS_EACH * listeners;
+        }
+    }
+
+    private record Way(List<Plays> plays, Counted unit) {}
 
     /** From the first minute to the last, both included. */
     record Period(Instant first, Instant last) {
@@ -105,22 +122,35 @@ record Truth(String label, boolean seesAhead, List<List<Entry>> stored, Map<Inst
     }
 
     /** Each key stands for its present tracks or for those that its rollup counted, and no play is in a sum twice. */
-    Set<Long> figuresOf(List<Map<String, String>> keys, Period period) {
-        Stream<Stream<Plays>> unions = waysToRead(keys.getFirst(), period)
-                .flatMap(one -> keys.size() == 1
-                        ? Stream.of(one.stream())
-                        : waysToRead(keys.getLast(), period).map(other -> Stream.concat(one.stream(), other.stream())));
-        return unions.map(union -> union.distinct().mapToLong(Plays::count).sum())
-                .collect(Collectors.toSet());
+    Set<Long> figuresOf(List<Map<String, String>> keys, Period period, Counted unit) {
+        // Whoever names two rollups gets each one's own count.
+        boolean mayMix = !keys.getFirst().keySet().equals(keys.getLast().keySet())
+                && keys.stream().map(Map::keySet).allMatch(days.get(period.last.truncatedTo(DAYS)).rollups::contains)
+                && unit == Counted.EVENTS;
+        Set<Long> figures = new HashSet<>();
+        for (Way one : waysToRead(keys.getFirst(), period)) {
+            for (Way other : keys.size() == 1 ? List.of(one) : waysToRead(keys.getLast(), period)) {
+                if ((one.unit == unit && other.unit == unit) || (mayMix && one.unit != other.unit)) {
+                    Map<Plays, Counted> union = new HashMap<>();
+                    List.of(one, other).forEach(way -> way.plays.forEach(some -> union.put(some, way.unit)));
+                    figures.add(union.entrySet().stream()
+                            .mapToLong(some -> some.getKey().in(some.getValue()))
+                            .sum());
+                }
+            }
+        }
+        return figures;
     }
 
-    private Stream<List<Plays>> waysToRead(Map<String, String> key, Period period) {
+    private List<Way> waysToRead(Map<String, String> key, Period period) {
         List<Plays> ofTracks =
                 playsOf(key, period, _ -> stored.getLast().stream().filter(this::sees));
         List<Plays> ofRollup = playsOf(key, period, time -> days.get(time.truncatedTo(DAYS)).edition.stream());
         boolean mayReadRollup = daysOf(period).allMatch(day -> day.rollups.contains(key.keySet()))
                 && ofRollup.stream().allMatch(some -> ownsTrack(some.track));
-        return mayReadRollup ? Stream.of(ofTracks, ofRollup) : Stream.of(ofTracks);
+        Way byTracks = new Way(ofTracks, Counted.EVENTS);
+        Way byRollup = new Way(ofRollup, ofListeners.contains(key.keySet()) ? Counted.LISTENERS : Counted.EVENTS);
+        return mayReadRollup ? List.of(byTracks, byRollup) : List.of(byTracks);
     }
 
     private List<Plays> playsOf(Map<String, String> key, Period period, Function<Instant, Stream<Entry>> entriesAt) {
@@ -133,9 +163,30 @@ record Truth(String label, boolean seesAhead, List<List<Entry>> stored, Map<Inst
                 .toList();
     }
 
-    /** A figure may be null if a key has left the catalogue, or if two keys shared a track on one of its days. */
+    /** Whether some day's rollup of listeners may have no figure of the key for this reader. No tracks can stand in for that. */
+    private boolean mayLackListeners(Map<String, String> key, Period period) {
+        if (!ofListeners.contains(key.keySet())) {
+            return false;
+        }
+        return !days.containsKey(period.first.truncatedTo(DAYS))
+                || daysOf(period).anyMatch(day -> {
+                    List<Entry> counted = day.edition.stream()
+                            .filter(entry -> entry.fits(key))
+                            .toList();
+                    return !day.rollups.contains(key.keySet())
+                            || counted.stream()
+                                    .noneMatch(entry ->
+                                            sees(entry) && stored.getLast().contains(entry))
+                            || !counted.stream()
+                                    .flatMap(entry -> latestOf(entry.track()).stream())
+                                    .allMatch(this::owns);
+                });
+    }
+
+    /** A figure may be null if a key has left the catalogue or lacks a day's listeners, or if two keys shared a track on a day. */
     boolean excusesNull(List<Map<String, String>> keys, Period period) {
         return !keys.stream().allMatch(this::hasNow)
+                || keys.stream().anyMatch(key -> mayLackListeners(key, period))
                 || (keys.size() > 1
                         && daysOf(period)
                                 .anyMatch(day -> !Collections.disjoint(

@@ -4,6 +4,7 @@ import hushcount.server.admin.Refusal;
 import hushcount.server.catalogue.Catalogue;
 import hushcount.server.read.edition.Editions;
 import hushcount.server.read.edition.Overlaps;
+import hushcount.server.read.release.Counted;
 import hushcount.server.read.release.Release;
 import hushcount.server.read.release.Room;
 import hushcount.server.read.row.Details;
@@ -13,6 +14,7 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -60,7 +62,11 @@ public final class KeyList {
     /** The keys that the request gives themselves, rather than by their details. */
     private final BitSet spelledOut = new BitSet();
 
-    private boolean namesColumns;
+    /** The keys whose items stand for an artist, an album or the like. */
+    private final Set<Integer> indexesOfItems = new HashSet<>();
+
+    /** The rollups that count such a one whole. */
+    private final Set<Integer> indexesOfWholes = new HashSet<>();
 
     private boolean byItems;
     private long reserved;
@@ -112,8 +118,22 @@ public final class KeyList {
         return keys.size() > 1 && (mayOverlap() ? overlaps.existAmong(keys) : overlaps.existWithinRollups(keys));
     }
 
-    /** Whether a rollup's key shares an item with another key, which would be a plain repeat if both were read by items. */
     boolean needsItems() {
+        return mixesUnits() || sharesItems();
+    }
+
+    /** Whether items stand in for some key, and that would put one artist's events beside another's listeners. */
+    private boolean mixesUnits() {
+        return indexesOfItems.stream()
+                .anyMatch(items -> indexesOfWholes.stream().anyMatch(whole -> unitOf(whole) != unitOf(items)));
+    }
+
+    private Counted unitOf(int keyIndex) {
+        return Counted.by(release.keys(), Set.of(keyIndex), completion.days());
+    }
+
+    /** Whether a rollup's key shares an item with another key, which would be a plain repeat if both were read by items. */
+    private boolean sharesItems() {
         Bridge bridge = new Bridge(naming, release.keys(), completion.editions());
         return mayOverlap()
                 && Editions.alike(completion.days()).stream()
@@ -122,7 +142,7 @@ public final class KeyList {
 
     /** Keys that the catalogue has no part in are added as they are given. */
     private boolean mayOverlap() {
-        return namesColumns && keyIndexes.size() > 1;
+        return !(indexesOfItems.isEmpty() && indexesOfWholes.isEmpty()) && keyIndexes.size() > 1;
     }
 
     private Overlaps overlapsOn(Release day) {
@@ -137,6 +157,7 @@ public final class KeyList {
         byLabels.clear();
         positions.clear();
         spelledOut.clear();
+        indexesOfWholes.clear();
         named = 0;
         room.reuse(reserved);
         reserved = 0;
@@ -144,6 +165,11 @@ public final class KeyList {
 
     /** To be called after the last key. */
     void finish() {
+        if (mixesUnits()) {
+            throw new Refusal(
+                    404,
+                    "Some of these keys have only a count of listeners, and others only one of events. Ask for them apart.");
+        }
         for (int key = 0; key < memberships.size(); key++) {
             for (Group group : memberships.get(key)) {
                 if (group.isEmpty()) {
@@ -246,9 +272,12 @@ public final class KeyList {
         reserve((long) BYTES_PER_MEMBERSHIP * own.size());
         KeyListBody.requireRoom(++named);
         int keyIndex = keyIndexes.computeIfAbsent(values.keySet(), release.keys()::keyIndex);
-        namesColumns |= !wanted.isEmpty()
-                || !Collections.disjoint(values.keySet(), catalogue.columns())
-                || Editions.giveDetailsTo(release.keys().specs().get(keyIndex));
+        if (!wanted.isEmpty()) {
+            indexesOfItems.add(keyIndex);
+        } else if (!Collections.disjoint(values.keySet(), catalogue.columns())
+                || Editions.giveDetailsTo(release.keys().specs().get(keyIndex))) {
+            indexesOfWholes.add(keyIndex);
+        }
         byte[] key = release.keys().encode(keyIndex, values);
         Integer earlier = positions.putIfAbsent(ByteBuffer.wrap(key), encoded.size());
         int position = earlier == null ? encoded.size() : earlier;

@@ -45,7 +45,7 @@ public final class KeyListBody {
     private final Map<String, String> options = new HashMap<>();
     private @Nullable List<String> groupBy;
     private int size;
-    private Set<String> namesOfFirstKey = Set.of();
+    private Map<String, String> firstKey = Map.of();
 
     private Function<String, List<String>> valuesOfField = _ -> List.of();
 
@@ -150,7 +150,7 @@ public final class KeyListBody {
         while (json.nextToken() != JsonToken.END_ARRAY) {
             require(json.isExpectedStartObjectToken(), rule);
             if (size == 0) {
-                namesOfFirstKey = skipToEnd(json);
+                firstKey = skipToEnd(json);
             } else {
                 json.skipChildren();
             }
@@ -158,22 +158,22 @@ public final class KeyListBody {
         }
     }
 
-    /** Returns the names of the object's members, or of more than any key has. */
-    private static Set<String> skipToEnd(JsonParser json) {
-        Set<String> names = new HashSet<>();
+    /** Returns the object's members, or more of them than any key has. */
+    private static Map<String, String> skipToEnd(JsonParser json) {
+        Map<String, String> members = new HashMap<>();
         for (String name = json.nextName(); name != null; name = json.nextName()) {
-            if (names.size() <= MOST_MEMBERS) {
-                names.add(name);
-            }
             json.nextToken();
+            if (members.size() <= MOST_MEMBERS) {
+                members.put(name, json.getValueAsString(""));
+            }
             json.skipChildren();
         }
-        return names;
+        return members;
     }
 
     /** The fields by which its first key is read. Those that only group_by names count if nothing but a rollup has them. */
     public Set<String> fieldsOfFirstKey(Release day, Catalogue catalogue) {
-        Set<String> given = new HashSet<>(namesOfFirstKey);
+        Set<String> given = new HashSet<>(firstKey.keySet());
         given.removeIf(name -> groupNames().contains(name)
                 && !name.equals(WatchList.FIELD)
                 && !day.fields().contains(name)
@@ -183,17 +183,21 @@ public final class KeyListBody {
         return day.keys().onlySourceOf(spread, catalogue).isPresent() ? spread : given;
     }
 
-    /** The fields whose releases answer. They are those of the items' key if group_by divides what a rollup counts whole. */
+    /**
+     * The fields of the rollup whose releases answer. There are none if items do, because group_by divides what the rollup counts
+     * whole, or because its filter leaves the key out.
+     */
     public Set<String> answeringFields(Release day, Catalogue catalogue) {
         Set<String> own = fieldsOfFirstKey(day, catalogue);
         Set<String> divided = new HashSet<>(own);
-        groupNames().stream().filter(name -> !namesOfFirstKey.contains(name)).forEach(divided::add);
-        if (day.keys().namedBy(own).isEmpty() || day.keys().namedBy(divided).isPresent()) {
-            return own;
-        }
-        divided.removeIf(catalogue.columns()::contains);
-        divided.add(catalogue.field());
-        return day.keys().has(divided) ? divided : own;
+        groupNames().stream().filter(name -> !firstKey.containsKey(name)).forEach(divided::add);
+        boolean isSlow = day.keys()
+                .namedBy(own)
+                .filter(rollup -> rollup.minutesPerRelease() > 1)
+                .isPresent();
+        boolean isDividedByColumn =
+                Catalogue.DETAILS.stream().anyMatch(column -> divided.contains(column) && !own.contains(column));
+        return isSlow && !isDividedByColumn ? day.keys().unlessFilteredOut(divided, firstKey) : Set.of();
     }
 
     private List<String> groupNames() {

@@ -5,12 +5,14 @@ import hushcount.formats.output.Column;
 import hushcount.privacy.Interval;
 import hushcount.server.admin.Refusal;
 import hushcount.server.read.edition.Editions;
+import hushcount.server.read.figure.Figure;
 import hushcount.server.read.figure.FigureSum;
 import hushcount.server.read.figure.Movement;
 import hushcount.server.read.figure.Reading;
 import hushcount.server.read.keys.Group;
 import hushcount.server.read.keys.KeyList;
 import hushcount.server.read.keys.SharedEvents;
+import hushcount.server.read.release.Counted;
 import hushcount.server.read.release.Period;
 import hushcount.server.read.release.Release;
 import hushcount.server.read.release.Stop;
@@ -65,11 +67,18 @@ public final class Movers {
     private static final class Sums {
         final FigureSum earlier = new FigureSum();
         final FigureSum later = new FigureSum();
+        final Counted unit;
         boolean lacksChange;
         boolean delayed;
 
-        Sums(Readings readings, IntStream keys) {
+        Sums(Readings readings, Counted unit, IntStream keys) {
+            this.unit = unit;
             keys.forEach(key -> add(readings, key));
+        }
+
+        /** The estimate beside a count of listeners is of events. */
+        private Figure inUnit(Figure change) {
+            return unit == Counted.LISTENERS ? new Figure(change.count(), null) : change;
         }
 
         private void add(Readings readings, int key) {
@@ -77,8 +86,8 @@ public final class Movers {
             Reading after = readings.at(1, key);
             delayed |= before.delayed() || after.delayed();
             if (before.change() != null && after.change() != null) {
-                earlier.add(before.change());
-                later.add(after.change());
+                earlier.add(inUnit(before.change()));
+                later.add(inUnit(after.change()));
             } else {
                 lacksChange |= before.listed() || after.listed() || before.lacksChange() || after.lacksChange();
             }
@@ -141,11 +150,12 @@ public final class Movers {
 
     private List<Mover> ofKeys(Readings readings, KeyList keys, List<String> fields) {
         double correlation = correlation(readings);
-        boolean watched = readings.layout(editions).figures().hasWatch();
+        RowLayout layout = readings.layout(editions);
+        boolean watched = layout.figures().hasWatch();
         return IntStream.range(0, readings.keys())
                 .mapToObj(key -> mover(
                         () -> valuesOf(keys.encoded().get(key), fields),
-                        new Sums(readings, IntStream.of(key)),
+                        new Sums(readings, layout.counted(), IntStream.of(key)),
                         correlation,
                         watched ? watchesOf(keys, IntStream.of(key)) : null))
                 .toList();
@@ -153,13 +163,14 @@ public final class Movers {
 
     private List<Mover> ofGroups(Readings readings, KeyList keys) {
         double correlation = correlation(readings);
-        boolean watched = readings.layout(editions).figures().hasWatch();
+        RowLayout layout = readings.layout(editions);
+        boolean watched = layout.figures().hasWatch();
         SharedEvents shared = keys.sharedInGroups();
         List<Release> days = Stop.daysOf(stops());
         return IntStream.range(0, keys.groups().size())
                 .mapToObj(position -> {
                     Group group = keys.groups().get(position);
-                    Sums sums = new Sums(readings, group.keys());
+                    Sums sums = new Sums(readings, layout.counted(), group.keys());
                     Watches watches = watched ? watchesOf(keys, group.keys()) : null;
                     return days.stream().anyMatch(shared.daysOf(position))
                             ? new Mover(group::labels, null, sums.delayed, 1, watches)

@@ -106,8 +106,16 @@ public record DayKeys(Day day) {
     }
 
     public boolean isWithinFilter(Map<String, String> key) {
-        RollupRule rule = specs().get(keyIndex(key.keySet())).rule();
-        return key.entrySet().stream().allMatch(field -> rule.allows(field.getKey(), field.getValue()));
+        return allows(specs().get(keyIndex(key.keySet())).rule(), key);
+    }
+
+    /** These names, or none if they mean a rollup whose filter leaves out one of the values. */
+    public Set<String> unlessFilteredOut(Set<String> names, Map<String, String> values) {
+        return namedBy(names).stream().allMatch(rollup -> allows(rollup.rule(), values)) ? names : Set.of();
+    }
+
+    private static boolean allows(RollupRule rule, Map<String, String> values) {
+        return values.entrySet().stream().allMatch(field -> rule.allows(field.getKey(), field.getValue()));
     }
 
     public void requireWithinFilter(int keyIndex, Map<String, String> values) {
