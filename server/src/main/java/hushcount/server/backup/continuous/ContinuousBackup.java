@@ -53,6 +53,7 @@ public final class ContinuousBackup implements StoreNews, AutoCloseable {
     private final DayUpload openDay;
     private final ClosedDays closedDays;
     private final ControllerFiles controllerFiles;
+    private final CatalogueFiles catalogueFiles;
     private final FormerStores formerStores;
     private volatile List<Chore> chores = List.of();
     private volatile @Nullable Reached reached;
@@ -89,7 +90,8 @@ public final class ContinuousBackup implements StoreNews, AutoCloseable {
         closedDays = new ClosedDays(
                 new DayUpload(new ShardHolders(env, peers), backups::sealedPlanOf),
                 (store, day, offloaded) -> offloads.set(store, day, offloaded).join());
-        controllerFiles = new ControllerFiles(backups, controller, scratch, StoreWriter.draw(env.secureRandom()));
+        controllerFiles = new ControllerFiles(backups, controller, StoreWriter.draw(env.secureRandom()));
+        catalogueFiles = new CatalogueFiles(backups, scratch);
         formerStores = new FormerStores(env, this::leaveSettingsIn);
         counter.remoteDays().takeFrom(new StoredDays(buckets, offloads));
         GaugeWithCallback.builder()
@@ -140,8 +142,9 @@ public final class ContinuousBackup implements StoreNews, AutoCloseable {
                 .map(Rival::generation);
         // No restore succeeds without the controller's file.
         Optional<Instant> backedUp = Optional.ofNullable(reached)
-                .filter(newest ->
-                        newest.store().equals(store.address()) && controllerFiles.wereWrittenTo(store.address()))
+                .filter(newest -> newest.store().equals(store.address())
+                        && controllerFiles.wereWrittenTo(store.address())
+                        && catalogueFiles.wereWrittenTo(store.address()))
                 .map(newest -> Instant.ofEpochMilli(Minutes.startMillis(newest.minute())));
         Status told = status.withStore(
                 backedUp.orElse(null),
@@ -190,6 +193,7 @@ public final class ContinuousBackup implements StoreNews, AutoCloseable {
             chores = List.of(
                     new Chore(env, "witness", this::nextRound, this::markRelease),
                     new Chore(env, "settings", this::nextRound, round -> controllerFiles.bringUpToDate(checked(round))),
+                    new Chore(env, "catalogue", this::nextRound, round -> catalogueFiles.bringUpToDate(checked(round))),
                     new Chore(env, "open_day", this::nextRound, round -> storeOpenDay(checked(round))),
                     new Chore(env, "closed_days", this::nextRound, round -> storeClosedDays(checked(round))),
                     new Chore(env, "revocations", this::nextReadingRound, this::exchangeRevocations));
