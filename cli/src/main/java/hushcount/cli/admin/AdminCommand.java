@@ -316,7 +316,8 @@ public final class AdminCommand {
             BackupFolder folder = place.open();
             Optional<Api> owner = key.inPlaceOfUnknownToken(connection);
             if (owner.isPresent()) {
-                new Restore(place, folder, new Uploads(owner.get(), key.file(connection))).bringTokensBack();
+                new Restore(place, folder, new Uploads(owner.get(), key.file(connection)))
+                        .bringBackTokenOf(connection.api(Role.OPERATOR));
             }
             Restore restore =
                     new Restore(place, folder, new Uploads(connection.api(Role.OPERATOR), key.file(connection)));
@@ -342,7 +343,7 @@ public final class AdminCommand {
             name = "give-up-days",
             header = "Tell readers that the days which were lost will not come back.",
             description = "Until then their minutes give 503, since a backup may hold them. Restore every backup first."
-                    + " It also accepts the loss of the closed days' counter shards that no node has.")
+                    + " It also accepts the loss of the closed days' counter shards and prices that no node has.")
     void giveUpDays() throws IOException {
         request(new AdminRequest.GiveUpDays());
         System.out.println("Readers are now told that the minutes which were not restored have no release.");

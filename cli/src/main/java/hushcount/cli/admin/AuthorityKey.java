@@ -48,7 +48,7 @@ final class AuthorityKey {
         return api.admin(order);
     }
 
-    /** A cluster that was created again knows only its first tokens, so until it is restored it takes this key's proof for one. */
+    /** A cluster that was created again knows only its first tokens, so until a token has restored it, it takes this key's proof for one. */
     Optional<Api> inPlaceOfUnknownToken(Connection connection) throws IOException {
         Path file = file(connection);
         if (file == null || !isUnknown(connection.api(Role.OPERATOR)) || !Files.exists(file)) {
@@ -58,7 +58,7 @@ final class AuthorityKey {
         return isUnknown(owner) ? Optional.empty() : Optional.of(owner);
     }
 
-    private static boolean isUnknown(Api api) {
+    static boolean isUnknown(Api api) {
         return api.read(BackupFolder.PATH).status() == 401;
     }
 

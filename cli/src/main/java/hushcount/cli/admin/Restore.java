@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** Puts a folder of backups back. */
@@ -45,18 +46,39 @@ record Restore(BackupPlace place, BackupFolder backups, Uploads uploads) {
         runAround(new Parts("restored"), () -> {});
     }
 
-    /** Sends only the newest sound file of the controller, after which the operator's own token is known. */
-    void bringTokensBack() throws IOException {
-        var _ = backups.contents(uploads.api());
+    /** Sends the controller's files until the operator's own token is known, and follows the settings to another store for it. */
+    void bringBackTokenOf(Api operator) throws IOException {
+        StoreAddress storeBefore = backups.contents(uploads.api()).store();
         for (Path file : backups.controllerFiles()) {
             try {
                 merge(file, false);
-                return;
             } catch (Failure e) {
                 System.err.println(e.getMessage());
             }
+            if (!AuthorityKey.isUnknown(operator)) {
+                noteStoreOtherThan(storeBefore);
+                return;
+            }
         }
-        throw new Failure("the cluster does not know your token, and no tokens could be restored from " + place);
+        StoreAddress other = noteStoreOtherThan(storeBefore)
+                .orElseThrow(() -> new Failure(
+                        "the cluster does not know your token, and %s did not bring it back. Restore a newer backup. If none has the token, run 'hushcount admin token create NAME --role operator', which takes admin/ca.key, and restore with that token."
+                                .formatted(place)));
+        try (BackupPlace next = new BackupBucket(other)) {
+            new Restore(next, next.open(), uploads).bringBackTokenOf(operator);
+        }
+    }
+
+    /** Tells of a further store, if the restored settings name one. */
+    private Optional<StoreAddress> noteStoreOtherThan(@Nullable StoreAddress before) {
+        Optional<StoreAddress> other = Optional.ofNullable(
+                        BackupFolder.contentsOf(uploads.api()).store())
+                .filter(store -> !store.equals(before))
+                .filter(store -> !(place instanceof BackupBucket bucket
+                        && bucket.address().equals(store)));
+        other.ifPresent(store -> System.out.println(
+                "The restored settings name the store '" + store + "', which may hold more. Restore from it too."));
+        return other;
     }
 
     private void runAround(Parts parts, Parts.Work days) throws IOException {
@@ -84,13 +106,7 @@ record Restore(BackupPlace place, BackupFolder backups, Uploads uploads) {
         catalogues.restoreNewest();
         days.run();
         catalogues.restoreEditions();
-        StoreAddress store = BackupFolder.contentsOf(uploads.api()).store();
-        if (store != null
-                && !store.equals(storeBefore)
-                && !(place instanceof BackupBucket bucket && bucket.address().equals(store))) {
-            System.out.println(
-                    "The restored settings name the store '" + store + "', which may hold more. Restore from it too.");
-        }
+        noteStoreOtherThan(storeBefore);
         finish(merged);
         parts.requireAll();
     }

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.ParentCommand;
@@ -80,7 +81,8 @@ final class TokenCommand {
                             exclusive = false,
                             heading = "%nFor the members of a group who use single sign-on, with no secret:%n")
                     @Nullable
-                    GroupOptions group)
+                    GroupOptions group,
+            @Mixin AuthorityKey key)
             throws IOException {
         Grant grant = grantOf(where == null ? List.of() : where, seeAhead, rate);
         if (role != Role.ANALYST && !grant.equals(Grant.USUAL)) {
@@ -89,7 +91,9 @@ final class TokenCommand {
         String secret = Token.newSecret();
         Instant expires = life == null ? null : Instant.now().plus(life).truncatedTo(ChronoUnit.SECONDS);
         Token token = Token.of(name, role, secret).expiringAt(expires).granted(grant);
-        admin.request(new AdminRequest.CreateToken(group == null ? token : group.receive(token)));
+        key.inPlaceOfUnknownToken(admin.connection)
+                .orElse(admin.connection.api(Role.OPERATOR))
+                .admin(new AdminRequest.CreateToken(group == null ? token : group.receive(token)));
         System.out.println(group == null ? secret : "Members of " + group.group + " can now sign in as " + name + ".");
     }
 

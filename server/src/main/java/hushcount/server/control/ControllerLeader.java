@@ -16,6 +16,7 @@ import hushcount.server.control.orders.StoreOrders;
 import hushcount.server.control.orders.SurvivorCheck;
 import hushcount.server.control.orders.Upgrade;
 import hushcount.server.control.placement.CounterPlanner;
+import hushcount.server.control.placement.PriceCopies;
 import hushcount.server.control.placement.SharedFileCopies;
 import hushcount.server.control.plan.CapPlanner;
 import hushcount.server.control.plan.CataloguePlanner;
@@ -162,6 +163,7 @@ final class ControllerLeader {
         log.commit(cutOffEnds.bringBack(state(), steadyMillis()).filter(_ -> hasHeardAllThatRun()));
         log.commit(expiry.catchUp(state(), steadyMillis()));
         log.commit(new GivenUpShards(state(), nodeReports).takeBackFound());
+        log.commit(new PriceCopies(state(), nodeReports).takeBackFound());
         log.commit(Retention.erase(state(), nodeReports));
         log.commit(new Upgrade(state(), nodeReports)
                 .finish()

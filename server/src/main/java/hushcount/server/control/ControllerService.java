@@ -328,7 +328,9 @@ public final class ControllerService implements AutoCloseable {
                 // Its own refusal comes first, since the claim that it may lack makes the first tokens work.
                 var _ = admin.decide(order.request());
             }
-            founding.admit(order.request(), admin.state().progress());
+            if (!(order.request() instanceof AdminRequest.CreateToken && admin.isOwnerWithoutToken(order.operator()))) {
+                founding.admit(order.request(), admin.state().progress());
+            }
             Administration.Decision decision = Auditing.decide(admin, order.request());
             return decision.answer() instanceof Trouble found
                     ? new Administration.Decision(decision.next(), null, completed(found, leader))

@@ -18,7 +18,7 @@ import java.time.Instant;
  * Creates the cluster. Without a {@link FoundingPermit} it may be the second one of these folders, so it passes two stages:
  *
  * <ol>
- *   <li>{@link Hold#UNCLAIMED} ends with a restore, or with the word of the authority's owner that there is nothing to restore.
+ *   <li>{@link Hold#UNCLAIMED} ends with a restore by the holder of a token, or with the word of the authority's owner that there is nothing to restore.
  *   <li>{@link Hold#UNBEGUN} then ends with {@code begin} or {@code abandon-day}.
  * </ol>
  */

@@ -27,7 +27,8 @@ final class Tokens {
     private static final Duration FOR_FRESH_VIEW = Duration.ofSeconds(3);
     private static final String UNSURE = "This node cannot check the token just now. Try again, or ask another node.";
 
-    private static final Bearer OWNER = new Bearer(Token.of("ca.key", Role.OPERATOR, Token.newSecret()), null);
+    private static final Bearer OWNER =
+            new Bearer(Token.of(OwnersProof.SENDER, Role.OPERATOR, Token.newSecret()), null);
 
     private final ClusterView views;
     private final Releases releases;

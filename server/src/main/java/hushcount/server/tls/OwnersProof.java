@@ -14,6 +14,9 @@ public final class OwnersProof {
     /** Before a proof that is sent in place of a token. */
     public static final String AS_TOKEN = "owner_";
 
+    /** Under which the orders of a proof's sender are given. */
+    public static final String SENDER = "ca.key";
+
     private static final String ALGORITHM = "SHA256withECDSA";
     private static final byte[] STATEMENT = "hushcount: claim this cluster".getBytes(UTF_8);
 

@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param orderedRises of the caps, for the ledgers to carry out. The plan gains each one with the first release that has it.
  * @param offloaded whether the object store holds its archives in place of the nodes, which only cache them
  * @param cutOff the last publication that the day had before it was cut back, which a returning node may hold; none below level 5
+ * @param pricesGivenUp whether the operator has accepted the loss of its table of prices, until a copy turns up; never below level 5
  */
 public record Day(
         DayPlan plan,
@@ -47,7 +48,10 @@ public record Day(
         @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_DEFAULT)
         boolean offloaded,
 
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Publication cutOff) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Publication cutOff,
+
+        @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+        boolean pricesGivenUp) {
     /**
      * Where a day stands. A day has a record from when its plan is frozen until it is erased, and these are all its transitions:
      *
@@ -110,7 +114,8 @@ public record Day(
                 givenUpShards,
                 List.of(),
                 false,
-                null);
+                null,
+                false);
     }
 
     /** One that lets no day expire. */
@@ -177,6 +182,10 @@ public record Day(
         return edited(day -> day.givenUpShards = shards);
     }
 
+    public Day withPricesGivenUp(boolean givenUp) {
+        return edited(day -> day.pricesGivenUp = givenUp);
+    }
+
     public Day withOffloaded(boolean inStoreOnly) {
         return edited(day -> day.offloaded = inStoreOnly);
     }
@@ -231,7 +240,8 @@ public record Day(
                 edit.givenUpShards,
                 edit.orderedRises,
                 edit.offloaded,
-                edit.cutOff);
+                edit.cutOff,
+                edit.pricesGivenUp);
     }
 
     /** The components that can change. */
@@ -248,6 +258,7 @@ public record Day(
         List<Integer> givenUpShards = givenUpShards();
         List<Rise> orderedRises = orderedRises();
         boolean offloaded = offloaded();
+        boolean pricesGivenUp = pricesGivenUp();
 
         @Nullable
         Publication cutOff = cutOff();

@@ -13,6 +13,7 @@ import hushcount.server.identity.NodeDirectory;
 import hushcount.server.identity.Role;
 import hushcount.server.tls.Certificates;
 import hushcount.server.tls.OwnersProof;
+import hushcount.server.view.Progress;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,6 +23,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code admin recover} finds the order that each loss needs, and gives none unasked. */
 @Lengthy
@@ -230,6 +233,39 @@ class RecoverIT {
                     .ok();
             assertThat(statusForOwnerOf(folder, drill)).isEqualTo(401);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aBackupThatLacksThePresentTokenLocksNobodyOut(boolean aNewerOneHasIt) throws IOException {
+        try (Drill drill = new Drill(work, 1, Drill.EXACT, START.minus(ofHours(5)))) {
+            drill.run("admin", "backup", "older").ok();
+            Path folder = drill.cluster.directory();
+            Cli operator = withNewToken(Cli.in(work), "second", folder);
+            drill.run("admin", "token", "revoke", "operator").ok();
+            operator.run("admin", "backup", "newer", "--dir", folder).ok();
+            ObjectStoreIT.loseEveryMachine(drill);
+
+            operator.run("admin", "restore", "older", "--dir", folder).failsWith("Restore a newer backup");
+            drill.run("admin", "token", "create", "thief", "--role", "operator").failsWith(Progress.UNCLAIMED_REASON);
+            Cli restorer = aNewerOneHasIt ? operator : withNewToken(operator, "third", folder);
+            restorer.run(
+                            "admin",
+                            "recover",
+                            "--backup",
+                            aNewerOneHasIt ? "newer" : "older",
+                            "--confirm=restore,abandon-day,give-up-days",
+                            "--dir",
+                            folder)
+                    .ok();
+            assertThat(statusForOwnerOf(folder, drill)).isEqualTo(401);
+        }
+    }
+
+    private Cli withNewToken(Cli creator, String name, Path folder) {
+        String secret = creator.run("admin", "token", "create", name, "--role", "operator", "--dir", folder)
+                .ok();
+        return Cli.in(work).with("HUSHCOUNT_TOKEN", secret.strip());
     }
 
     private static int statusForOwnerOf(Path folder, Drill drill) throws IOException {

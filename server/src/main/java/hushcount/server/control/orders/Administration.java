@@ -8,6 +8,7 @@ import hushcount.server.admin.Refusal;
 import hushcount.server.control.placement.CellPlanner;
 import hushcount.server.control.placement.NodePool;
 import hushcount.server.control.placement.Placements;
+import hushcount.server.control.placement.PriceCopies;
 import hushcount.server.control.release.Agreement;
 import hushcount.server.control.release.Calendar;
 import hushcount.server.control.release.CutOffEnds;
@@ -23,6 +24,7 @@ import hushcount.server.identity.NodeAddress;
 import hushcount.server.identity.Token;
 import hushcount.server.peer.AddressBook;
 import hushcount.server.settings.Settings;
+import hushcount.server.tls.OwnersProof;
 import hushcount.server.view.LedgerShard;
 import hushcount.server.view.LostDays;
 import hushcount.server.view.Placement;
@@ -157,6 +159,10 @@ public record Administration(
             throw new Refusal(409, "Some nodes run an older release than wrote this backup. Upgrade them first.");
         }
         ControllerState next = backup.restoreInto(state, nowMillis, order.keepOwnToken() ? order.caller() : null);
+        if (isOwnerWithoutToken(order.caller().name())) {
+            // The backup may lack the owner's token, so the key must go on standing in for it.
+            next = next.with(next.progress().with(Progress.Hold.UNCLAIMED));
+        }
         return new Decision(
                 next,
                 "restore the settings, tokens, audit log and spent budget of " + backup.taken(),
@@ -167,6 +173,13 @@ public record Administration(
                         backup.renamedIn(next),
                         backup.returnedIn(next),
                         backup.revokedCertificatesIn(next)));
+    }
+
+    /** Whether the authority's key stands in for this operator's token. */
+    public boolean isOwnerWithoutToken(String operator) {
+        return state.progress().holds(Progress.Hold.UNCLAIMED)
+                && operator.equals(OwnersProof.SENDER)
+                && tokens().noneMatch(token -> token.name().equals(operator));
     }
 
     private Decision setClock(Instant now) {
@@ -281,6 +294,7 @@ public record Administration(
         }
         Map<String, Boolean> answer = Map.of("given_up", true);
         ControllerState next = new GivenUpShards(state, nodeReports).accept(_ -> true);
+        next = new PriceCopies(next, nodeReports).giveUpLost();
         if (!next.schedule().lost().equals(LostDays.NONE)) {
             next = next.with(next.schedule().withLostDaysGivenUp());
         }

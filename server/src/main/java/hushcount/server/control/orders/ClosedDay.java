@@ -25,6 +25,7 @@ public record ClosedDay(Day day, int firstMinute) {
     public ClosedDay {
         day = day.orWith(day.counterShards(), firstMinute)
                 .withGivenUp(List.of())
+                .withPricesGivenUp(false)
                 .withOffloaded(false)
                 .withCutOff(null);
     }

@@ -93,16 +93,20 @@ record Triage(ControllerState state, NodeReports nodeReports, boolean overdue) {
                 .filter(shard -> nodeReports.lacksDaysEverywhere(topology, shard))
                 .mapToObj(topology.counters()::get)
                 .toList();
-        boolean mayBeAnywhere = ControllerCopies.rollbackTookWholeDays(state.view())
-                || !new PriceCopies(state, nodeReports).unreadableDays().isEmpty();
+        PriceCopies prices = new PriceCopies(state, nodeReports);
+        boolean lacksPrices = !prices.unreadableDays().isEmpty();
+        boolean mayBeAnywhere = ControllerCopies.rollbackTookWholeDays(state.view()) || lacksPrices;
         List<String> awaited = state.policy().draining().stream()
                 .filter(node -> nodeReports.isSilent(node) && !state.isGivenUp(node))
                 .filter(node -> mayBeAnywhere || lacking.stream().anyMatch(shard -> shard.heldBy(node)))
                 .toList();
         boolean inDoubt = state.schedule().lost().newestInDoubt(state.view()).isPresent();
+        List<String> silent = lacksPrices
+                ? prices.unheardNodes().stream().filter(nodeReports::isSilent).toList()
+                : silentOf(lacking.stream());
         return about(Kind.DRAIN_WAITS, awaited)
-                .orElseGet(() -> inDoubt || !lacking.isEmpty()
-                        ? new Trouble(Kind.LOST_RELEASES, silentOf(lacking.stream()), Map.of())
+                .orElseGet(() -> inDoubt || lacksPrices || !lacking.isEmpty()
+                        ? new Trouble(Kind.LOST_RELEASES, silent, Map.of())
                         : Trouble.of(Kind.NONE));
     }
 

@@ -7,7 +7,9 @@ import hushcount.server.control.reports.NodeReports;
 import hushcount.server.control.state.ControllerState;
 import hushcount.server.identity.NodeAddress;
 import hushcount.server.view.Day;
+import hushcount.server.view.Schedule;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** Which nodes have the closed days' tables of prices, by their reports. {@link SharedFileCopies} sees to the open days'. */
@@ -41,12 +43,45 @@ public record PriceCopies(ControllerState state, NodeReports nodeReports) {
                 .toList();
     }
 
+    /** The nodes that may have a table which all others lack. */
+    public List<String> unheardNodes() {
+        return nodes().stream()
+                .filter(node ->
+                        !state.isGivenUp(node) && freshChecks(List.of(node)).isEmpty())
+                .toList();
+    }
+
+    /** Accepts the loss of the tables that no node has. No drain, recovery or alert waits for those. */
+    public ControllerState giveUpLost() {
+        List<Integer> lost = unreadableDays();
+        return lost.isEmpty() || !unheardNodes().isEmpty() ? state : mark(lost, true);
+    }
+
+    /** A table that has turned up again must be kept safe like any other. */
+    public Optional<ControllerState> takeBackFound() {
+        List<Integer> found = state.schedule().days().stream()
+                .filter(Day::pricesGivenUp)
+                .map(Day::number)
+                .filter(day -> copiesOf(day, freshChecks(nodes())) > 0)
+                .toList();
+        return found.isEmpty() ? Optional.empty() : Optional.of(mark(found, false));
+    }
+
+    private ControllerState mark(List<Integer> chosen, boolean givenUp) {
+        Schedule old = state.schedule();
+        List<Day> days = old.days().stream()
+                .map(day -> chosen.contains(day.number()) ? day.withPricesGivenUp(givenUp) : day)
+                .toList();
+        return state.with(old.withDays(old.firstMinute(), days));
+    }
+
     private Stream<Integer> pricedDays() {
         return state.topology().roster().level().admitsRelease4()
                 ? Stream.empty()
                 : state.schedule().days().stream()
                         .filter(day -> day.plan().calibration().prices() != null
-                                && day.state().isArchived())
+                                && day.state().isArchived()
+                                && !day.pricesGivenUp())
                         .map(Day::number)
                         .filter(day -> day >= state.schedule().firstRetainedDay());
     }

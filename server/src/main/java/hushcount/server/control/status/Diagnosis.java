@@ -377,7 +377,7 @@ public record Diagnosis(ControllerState state, NodeReports nodeReports) {
                 .limit(1)
                 .map(
                         first -> Minutes.formatDay(first) + andMore(days.size())
-                                + ": no node that is up has the day's prices, so it cannot be read; bring the others back, or run `hushcount admin restore`; failing both, a dead node's drain ends only with `hushcount admin give-up`");
+                                + ": no node that is up has the day's prices, so it cannot be read; bring the others back, or run `hushcount admin restore`; failing both, a dead node's drain ends only with `hushcount admin give-up`, and `hushcount admin give-up-days` accepts the loss");
     }
 
     private Stream<String> unknownDays() {

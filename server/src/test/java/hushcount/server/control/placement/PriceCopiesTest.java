@@ -5,13 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.admin.DayRuns;
 import hushcount.server.admin.PriceCheck;
+import hushcount.server.admin.Trouble;
 import hushcount.server.control.PaperCluster;
+import hushcount.server.control.orders.Administration;
 import hushcount.server.control.status.Diagnosis;
 import hushcount.server.view.Day;
 import hushcount.server.view.Schedule;
 import hushcount.server.view.Topology;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -68,6 +71,37 @@ class PriceCopiesTest {
 
         cluster.order(new AdminRequest.GiveUp("n1"));
         assertThat(staysOnceSettled()).isFalse();
+    }
+
+    @Test
+    void aLostTableIsATroubleUntilItIsGivenUpAndCountsAgainOnceItIsFound() {
+        lacking.addAll(List.of("n1", "n2", "n3", "n4"));
+        assertThat(troubleOnceSettled().kind()).isEqualTo(Trouble.Kind.LOST_RELEASES);
+        cluster.order(new AdminRequest.GiveUpDays());
+        assertThat(troubleOnceSettled().kind()).isEqualTo(Trouble.Kind.NONE);
+
+        lacking.remove("n1");
+        assertThat(troubleOnceSettled().kind()).isEqualTo(Trouble.Kind.NONE);
+        lacking.add("n1");
+        assertThat(troubleOnceSettled().kind()).isEqualTo(Trouble.Kind.LOST_RELEASES);
+    }
+
+    @Test
+    void aTableThatASilentNodeMayHaveIsNotGivenUp() {
+        lacking.addAll(List.of("n2", "n3", "n4"));
+        cluster.down.add("n1");
+        cluster.waitUntilGone();
+        assertThat(troubleOnceSettled().nodes()).containsExactly("n1");
+        cluster.order(new AdminRequest.GiveUpDays());
+        assertThat(troubleOnceSettled().kind()).isEqualTo(Trouble.Kind.LOST_RELEASES);
+    }
+
+    private Trouble troubleOnceSettled() {
+        cluster.settle();
+        new PriceCopies(cluster.state, cluster.nodeReports).takeBackFound().ifPresent(cluster::commit);
+        return (Trouble) new Administration(cluster.state, cluster.nodeReports, 0, false, (_, _) -> Optional.empty())
+                .decide(new AdminRequest.ShowTrouble())
+                .answer();
     }
 
     private boolean staysOnceSettled() {
