@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The public parameters of days. Each member is named here, so that a day's secret cannot slip in. */
@@ -89,13 +90,17 @@ public final class PrivacyReport {
         if (from != null && to < from) {
             throw new Refusal(400, "from must not be after to.");
         }
-        if (releases.view().schedule().spent().byDay().floorKey(to) == null || to > afterLoss.orElse(today() - 1)) {
+        if (afterLoss.isEmpty() && (until == null || until > today())) {
+            releases.requireCheckedStart();
+        }
+        int lastEnded = Minutes.day(releases.view().progress().nextMinute()) - 1;
+        if (to < firstDayThatMayHaveSpent(releases.view(), to) || to > afterLoss.orElse(lastEnded)) {
             var _ = day(to); // Refuses a day before the cluster, or one without a plan yet.
         }
         View view = releases.view();
         SpentBudget spent = view.schedule().spent();
         List<Integer> doubted = view.unrecordedDaysThrough(to).boxed().toList();
-        int earliest = doubted.stream().reduce(spent.byDay().firstKey(), Math::min);
+        int earliest = firstDayThatMayHaveSpent(view, to);
         // A cluster that lost every disk may not know when it began.
         int first =
                 from == null ? earliest : view.schedule().firstPossibleMinute() == 0 ? from : Math.max(from, earliest);
@@ -113,6 +118,12 @@ public final class PrivacyReport {
         report.put("complete", unrecorded.isEmpty());
         report.put("unrecorded_days", unrecorded);
         return report;
+    }
+
+    private static int firstDayThatMayHaveSpent(View view, int lastDay) {
+        return Stream.concat(
+                        view.unrecordedDaysThrough(lastDay).boxed(), view.schedule().spent().byDay().keySet().stream())
+                .reduce(Integer.MAX_VALUE, Math::min);
     }
 
     /** While the cluster is halted for a history that it may have lost, that may have run until now. */

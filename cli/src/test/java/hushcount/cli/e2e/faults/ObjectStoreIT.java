@@ -101,6 +101,29 @@ class ObjectStoreIT {
     }
 
     @Test
+    void aRevocationReachesTheStoreWhileTheCataloguesUploadIsStuck() throws IOException {
+        try (Drill drill = start(1, "")) {
+            drill.playMinute();
+            awaitBackup(drill);
+            // The upload goes through this file, and opening a pipe that nobody reads never returns.
+            LoopDisk.run("mkfifo " + drill.node("n1").directory().data().resolve("store-upload"));
+            Path catalogue = Files.writeString(work.resolve("catalogue.csv"), "track,title\ntrk,One\n");
+
+            orderAndAwaitTheControllersFile(drill, "admin", "catalogue", "store", catalogue);
+            orderAndAwaitTheControllersFile(drill, "admin", "token", "revoke", "ingest");
+            orderAndAwaitTheControllersFile(drill, "admin", "token", "revoke", "analyst");
+            assertThat(store.names("2")).noneMatch(name -> name.endsWith(".catalogue"));
+            drill.node("n1").kill();
+        }
+    }
+
+    private void orderAndAwaitTheControllersFile(Drill drill, Object... command) {
+        Set<String> before = store.names("2");
+        drill.run(command).ok();
+        drill.await("the controller's next file", () -> !before.containsAll(store.names("2")));
+    }
+
+    @Test
     void oldDaysLeaveTheNodesAndReadTheSame() throws IOException {
         store.turnVersioningOn();
         // All that 4.0.0 leaves of an expired day.
@@ -266,6 +289,9 @@ class ObjectStoreIT {
             assertThat(drill.latest())
                     .as("the latest minute of disks that may have been put back")
                     .isEmpty();
+            assertThat(drill.readStatus(drill.now().minus(ofMinutes(1))))
+                    .as("a minute that such disks may have lost")
+                    .isEqualTo(503);
             drill.send(100);
             drill.run("admin", "recover", "--confirm", "skip-store-check").ok();
             drill.playMinute();

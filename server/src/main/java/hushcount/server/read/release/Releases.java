@@ -102,10 +102,15 @@ public final class Releases {
 
     private Release confirmed(CompletableFuture<View> fresh) {
         View view = Waiting.await(env, fresh, FOR_CONTROLLER, UNSURE);
+        requireCheckedStart();
+        return latestIn(view);
+    }
+
+    /** Refuses while the store may know of releases that all disks have lost. */
+    public void requireCheckedStart() {
         if (!views.hasCheckedStart()) {
             throw new Refusal(503, UNSURE);
         }
-        return latestIn(view);
     }
 
     public static Release latestIn(View view) {
@@ -121,7 +126,11 @@ public final class Releases {
     }
 
     public Release at(int minute) {
-        return in(viewFor(minute), minute);
+        View view = viewFor(minute);
+        if (minute >= view.progress().nextMinute() && !view.progress().halted()) {
+            requireCheckedStart();
+        }
+        return in(view, minute);
     }
 
     public static Release in(View view, int minute) {

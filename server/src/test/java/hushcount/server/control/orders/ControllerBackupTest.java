@@ -48,6 +48,7 @@ class ControllerBackupTest {
     private final PaperCluster cluster = new PaperCluster(3, 0);
     private final List<Token> firstTokens = cluster.state.topology().tokens();
     private long now = START;
+    private boolean awaitsStore;
 
     @Test
     void aRecreatedClusterGetsItsSettingsTokensAndAuditLogBack() {
@@ -526,10 +527,44 @@ class ControllerBackupTest {
                 .isTrue();
     }
 
+    @Test
+    void theBudgetHasTheDayThatARecoveryAbandoned() {
+        runUntilNoonOf(1);
+        ControllerBackup backup = backUp();
+        Object spent = budget(DAY, DAY + 1).get("epsilon");
+        recreateFromCopiesAtNoonOf(1);
+        restore(backup);
+        abandon();
+        assertThat(budget(null, null)).containsEntry("epsilon", spent).isEqualTo(budget(null, DAY + 1));
+    }
+
+    @Test
+    void withoutABackupTheBudgetListsTheAbandonedDayAsUnrecorded() {
+        recreateFromCopiesAtNoonOf(1);
+        cluster.order(new AdminRequest.Claim(""));
+        abandon();
+        assertThat(budget(null, null))
+                .containsEntry("epsilon", 0.0)
+                .containsEntry("unrecorded_days", List.of("2026-03-06"));
+    }
+
+    @Test
+    void nothingIsSaidOfWhatFollowsTheLastReleaseWhileTheStoreIsAwaited() {
+        awaitsStore = true;
+        assertThatThrownBy(() -> budget(null, null)).hasMessageContaining("cannot tell");
+        assertThatThrownBy(() -> budget(null, DAY + 2)).hasMessageContaining("cannot tell");
+        assertThat(budget(null, DAY)).containsEntry("complete", true);
+    }
+
     private Map<String, Object> budget(Integer from, Integer to) {
         StagedViews views = new StagedViews() {
             {
                 show(cluster.state.view());
+            }
+
+            @Override
+            public boolean hasCheckedStart() {
+                return !awaitsStore;
             }
         };
         return new PrivacyReport(new Releases(Environment.SYSTEM, views, null)).ofDays(from, to, now);
