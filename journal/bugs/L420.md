@@ -6,7 +6,7 @@
 
 **Cause.** Since S349, a removed store holds the settings that removed it. A restore took them unguarded.
 
-**Fix.** Restored settings that name no store keep the present one. Only `config apply`, which checks the days, removes a store.
+**Fix.** Restored settings that name no store keep the present one. [H482](H482.md) narrowed that.
 
 **Cost.** After such a recovery the cluster writes to that store until the operator removes it again. If restored settings name another store, `recover` [restores from both](O423.md).
 

@@ -243,8 +243,9 @@ final class RecoverCommand implements Callable<Integer> {
         return now;
     }
 
-    private static boolean isUnderWay(Trouble before, Trouble now) {
-        return now.equals(before) || now.kind() == Kind.DELAYED;
+    /** A cluster that goes on first asks its store, which takes a moment. */
+    static boolean isUnderWay(Trouble before, Trouble now) {
+        return now.equals(before) || now.kind() == Kind.DELAYED || now.kind() == Kind.AWAITS_STORE;
     }
 
     private static Trouble ask(Api api) {

@@ -56,16 +56,18 @@ record WaysOut(
             case NONE -> List.of();
             case UNCLAIMED -> restoreOr(backup, firstStart(), withoutBackup());
             case EMPTIED -> restoreSettingsOr(backup, withoutBackup());
-            case BEGUN_BEFORE -> abandonLostDaysOr(status);
+            case BEGUN_BEFORE -> restoreSettingsOr(backup, abandonLostDaysOr(status));
             case UNBEGUN ->
-                abandonLostDaysOr(
-                        status,
-                        new WayOut(
-                                Name.BEGIN,
-                                "begin",
-                                "The lost cluster did not run on the UTC day on which this one was started.",
-                                SECOND_BUDGET,
-                                () -> admin.begin(false, key)));
+                restoreSettingsOr(
+                        backup,
+                        abandonLostDaysOr(
+                                status,
+                                new WayOut(
+                                        Name.BEGIN,
+                                        "begin",
+                                        "The lost cluster did not run on the UTC day on which this one was started.",
+                                        SECOND_BUDGET,
+                                        () -> admin.begin(false, key))));
             case COPIED ->
                 restoreSettingsOr(
                         backup,
@@ -76,8 +78,7 @@ record WaysOut(
                                 "You copied the folders of stopped nodes, and the originals have not run since and never will.",
                                 SECOND_BUDGET,
                                 admin::declareMoved));
-            case DAY_SPOILED -> List.of(abandon(NO_OTHER_WAY));
-            case ROLLED_BACK -> restoreSettingsOr(backup, abandon(NO_OTHER_WAY));
+            case DAY_SPOILED, ROLLED_BACK -> restoreSettingsOr(backup, abandon(NO_OTHER_WAY));
             case AWAITS_STORE ->
                 List.of(new WayOut(
                         Name.SKIP_STORE_CHECK,
@@ -172,7 +173,7 @@ record WaysOut(
     }
 
     /** A cluster that waits to begin withholds the minute at which it was started. */
-    private List<WayOut> abandonLostDaysOr(Status status, WayOut... others) {
+    private WayOut[] abandonLostDaysOr(Status status, WayOut... others) {
         Instant clock = status.clock();
         Stream<WayOut> sparingToday = Stream.ofNullable(status.withheld())
                 .map(withheld -> LocalDate.ofInstant(withheld.minute(), ZoneOffset.UTC))
@@ -184,8 +185,9 @@ record WaysOut(
                         SECOND_BUDGET,
                         () -> admin.abandonDay(day, false, key)));
         return before(
-                others,
-                Stream.concat(Stream.of(abandon("The lost cluster may have run today, by UTC.")), sparingToday));
+                        others,
+                        Stream.concat(Stream.of(abandon("The lost cluster may have run today, by UTC.")), sparingToday))
+                .toArray(WayOut[]::new);
     }
 
     private static List<WayOut> before(WayOut[] others, Stream<WayOut> first) {

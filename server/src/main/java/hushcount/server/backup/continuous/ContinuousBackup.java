@@ -11,6 +11,7 @@ import hushcount.server.bucket.Bucket;
 import hushcount.server.control.StoreNews;
 import hushcount.server.control.link.ControllerLink;
 import hushcount.server.control.release.ExpiryGuard;
+import hushcount.server.control.release.Retention;
 import hushcount.server.control.state.ControllerState;
 import hushcount.server.counter.CounterService;
 import hushcount.server.identity.Genesis;
@@ -230,7 +231,7 @@ public final class ContinuousBackup implements StoreNews, AutoCloseable {
                 .map(state -> new Round(
                         view,
                         store,
-                        state.policy().settings().retentionDays(),
+                        Retention.ordered(state),
                         ExpiryGuard.waits(state),
                         buckets.open(store.address())));
     }

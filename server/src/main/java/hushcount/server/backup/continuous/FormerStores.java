@@ -14,7 +14,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Leaves the controller's file in each store that the settings have ceased to name. A cluster that is put back to before the move knows
+ * Leaves the controller's file in each store that the cluster has moved away from. A cluster that is put back to before the move knows
  * only that store, and learns from the file where to go on. Every node remembers those stores, since the lead may change meanwhile.
  */
 final class FormerStores implements AutoCloseable {
@@ -41,11 +41,13 @@ final class FormerStores implements AutoCloseable {
     }
 
     synchronized void follow(@Nullable StoreSettings store) {
-        StoreAddress before = present;
-        present = store == null ? null : store.address();
-        if (present != null) {
-            leftNanos.remove(present);
+        // Settings without a store would only keep a recovery from the days that are there.
+        if (store == null) {
+            return;
         }
+        StoreAddress before = present;
+        present = store.address();
+        leftNanos.remove(present);
         if (before != null && !before.equals(present)) {
             leftNanos.put(before, env.nanoTime());
             if (worker == null) {

@@ -9,6 +9,7 @@ import hushcount.server.control.release.ExpiryGuard;
 import hushcount.server.control.release.Retention;
 import hushcount.server.control.state.ControllerState;
 import hushcount.server.control.state.ControllerState.AuditEntry;
+import hushcount.server.control.state.FormerRetention;
 import hushcount.server.control.state.Policy;
 import hushcount.server.control.state.Revocations;
 import hushcount.server.identity.Genesis;
@@ -42,6 +43,7 @@ import org.jspecify.annotations.Nullable;
  * @param secretHashes by day, to tell whether a day's plan is still the same
  * @param joinSecretsFrom earlier join secrets are retired; null if none is
  * @param revoked as in {@link ControllerState}
+ * @param formerRetention none below level 5
  */
 public record ControllerBackup(
         Instant taken,
@@ -58,7 +60,8 @@ public record ControllerBackup(
         List<Integer> unrecordedDays,
         Map<Integer, String> secretHashes,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Instant joinSecretsFrom,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> revoked) {
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> revoked,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable FormerRetention formerRetention) {
     /** Releases before 5.0.0 forgot a revocation after so many more. */
     private static final int ONCE_KEPT_REVOCATIONS = 5000;
 
@@ -95,7 +98,10 @@ public record ControllerBackup(
                 state.schedule().unrecordedDays(),
                 state.schedule().days().stream().collect(Collectors.toMap(Day::number, ControllerBackup::secretHash)),
                 state.topology().roster().certifiedFrom().get(AddressBook.JOIN_SECRETS),
-                List.copyOf(revoking.revoked()));
+                List.copyOf(revoking.revoked()),
+                state.topology().roster().level().admitsRelease4()
+                        ? null
+                        : Retention.former(state).orElse(null));
     }
 
     /**
@@ -185,8 +191,16 @@ public record ControllerBackup(
                 Stream.concat(old.removed().stream(), stillGone).distinct().toList());
         // The store may have the only copy of days that the backup's cluster had fetched back.
         Settings restored =
-                settings.store() == null ? settings.withStore(old.settings().store()) : settings;
-        return settingsChanged.isAfter(old.settingsChanged()) ? merged.with(restored, settingsChanged) : merged;
+                settings.store() == null && state.schedule().days().stream().anyMatch(Day::offloaded)
+                        ? settings.withStore(old.settings().store())
+                        : settings;
+        if (!settingsChanged.isAfter(old.settingsChanged())) {
+            return merged;
+        }
+        Policy newer = merged.with(restored, settingsChanged);
+        return formerRetention == null || state.topology().roster().level().admitsRelease4()
+                ? newer
+                : newer.with(formerRetention);
     }
 
     /**

@@ -3,9 +3,12 @@ package hushcount.server.control.release;
 import hushcount.formats.Minutes;
 import hushcount.server.control.reports.NodeReports;
 import hushcount.server.control.state.ControllerState;
+import hushcount.server.control.state.FormerRetention;
 import hushcount.server.view.Day;
 import hushcount.server.view.Schedule;
+import java.util.Comparator;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * How a closed day goes, in two steps. It expires, and so can no longer be read, with the release that passes a midnight. It is
@@ -20,7 +23,7 @@ public final class Retention {
     static ControllerState expire(ControllerState state) {
         Schedule old = state.schedule();
         int today = Minutes.day(state.progress().nextMinute());
-        int ordered = state.policy().settings().retentionDays();
+        int ordered = orderedOn(state, today);
         int planned = old.day(today).map(Day::retentionDays).orElse(ordered);
         int firstRetained = today - Math.max(ordered, planned);
         return ordered == FOR_EVER || planned == FOR_EVER || firstRetained <= old.firstRetainedDay()
@@ -40,9 +43,39 @@ public final class Retention {
     }
 
     public static int firstAdmittedDay(ControllerState state) {
-        int today = Minutes.day(state.progress().nextMinute()) - (state.awaitsResumption() ? 1 : 0);
-        int ordered = state.policy().settings().retentionDays();
-        return ordered == FOR_EVER ? 0 : today - ordered;
+        int ordered = ordered(state);
+        return ordered == FOR_EVER ? 0 : today(state) - ordered;
+    }
+
+    /** The days of the settings, or of a restored {@link FormerRetention} while that holds. */
+    public static int ordered(ControllerState state) {
+        return orderedOn(state, today(state));
+    }
+
+    /** For a backup. Empty unless a shorter retention waits for its first day. */
+    public static Optional<FormerRetention> former(ControllerState state) {
+        return Stream.concat(
+                        Stream.ofNullable(state.policy().formerRetention()),
+                        state.schedule().days().stream()
+                                .map(day -> new FormerRetention(day.retentionDays(), day.number())))
+                .filter(former -> holdsOn(state, former, today(state)))
+                .max(Comparator.comparingInt(FormerRetention::lastDay));
+    }
+
+    private static int orderedOn(ControllerState state, int day) {
+        FormerRetention former = state.policy().formerRetention();
+        return former != null && holdsOn(state, former, day)
+                ? former.days()
+                : state.policy().settings().retentionDays();
+    }
+
+    private static boolean holdsOn(ControllerState state, FormerRetention former, int day) {
+        int present = state.policy().settings().retentionDays();
+        return day <= former.lastDay() && present != FOR_EVER && (former.days() == FOR_EVER || former.days() > present);
+    }
+
+    private static int today(ControllerState state) {
+        return Minutes.day(state.progress().nextMinute()) - (state.awaitsResumption() ? 1 : 0);
     }
 
     /** Drops the plans and secrets of expired days, upon which the counters delete their files. */

@@ -1,5 +1,6 @@
 package hushcount.server.control.state;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import hushcount.server.identity.Token;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The part of its state that only the controller needs.
@@ -21,6 +23,7 @@ import java.util.stream.Stream;
  * @param revokedTokens those that were revoked below level 5; ask {@link Revocations}
  * @param doubtAnsweredIndex the entry of the log by which an operator last ended a halt for copies or a rollback
  * @param expiryWaitMinutes how much longer no day may expire; see {@code ExpiryGuard}
+ * @param formerRetention from a backup; none below level 5
  */
 public record Policy(
         Settings settings,
@@ -31,7 +34,8 @@ public record Policy(
         List<String> removed,
         List<Token> revokedTokens,
         @JsonSetter(nulls = Nulls.AS_EMPTY) long doubtAnsweredIndex,
-        @JsonSetter(nulls = Nulls.AS_EMPTY) int expiryWaitMinutes) {
+        @JsonSetter(nulls = Nulls.AS_EMPTY) int expiryWaitMinutes,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable FormerRetention formerRetention) {
     public static final long NEVER = 0;
 
     public Policy {
@@ -43,7 +47,8 @@ public record Policy(
     }
 
     public static Policy first(Settings settings, int nextLedgerId) {
-        return new Policy(settings, Instant.EPOCH, nextLedgerId, List.of(), List.of(), List.of(), List.of(), NEVER, 0);
+        return new Policy(
+                settings, Instant.EPOCH, nextLedgerId, List.of(), List.of(), List.of(), List.of(), NEVER, 0, null);
     }
 
     public Policy with(Settings changed, Instant time) {
@@ -56,7 +61,8 @@ public record Policy(
                 removed,
                 revokedTokens,
                 doubtAnsweredIndex,
-                expiryWaitMinutes);
+                expiryWaitMinutes,
+                formerRetention);
     }
 
     public Policy withNextLedgerId(int id) {
@@ -69,7 +75,8 @@ public record Policy(
                 removed,
                 revokedTokens,
                 doubtAnsweredIndex,
-                expiryWaitMinutes);
+                expiryWaitMinutes,
+                formerRetention);
     }
 
     Policy withDraining(List<String> nodes) {
@@ -82,7 +89,8 @@ public record Policy(
                 removed,
                 revokedTokens,
                 doubtAnsweredIndex,
-                expiryWaitMinutes);
+                expiryWaitMinutes,
+                formerRetention);
     }
 
     public Policy withMoreDraining(List<String> nodes) {
@@ -99,7 +107,8 @@ public record Policy(
                 removed,
                 revokedTokens,
                 doubtAnsweredIndex,
-                expiryWaitMinutes);
+                expiryWaitMinutes,
+                formerRetention);
     }
 
     public Policy withRemoved(List<String> nodes) {
@@ -112,7 +121,8 @@ public record Policy(
                 nodes,
                 revokedTokens,
                 doubtAnsweredIndex,
-                expiryWaitMinutes);
+                expiryWaitMinutes,
+                formerRetention);
     }
 
     public Policy withDoubtAnsweredAt(long index) {
@@ -125,7 +135,8 @@ public record Policy(
                 removed,
                 revokedTokens,
                 index,
-                expiryWaitMinutes);
+                expiryWaitMinutes,
+                formerRetention);
     }
 
     public Policy withExpiryWait(int minutes) {
@@ -138,7 +149,22 @@ public record Policy(
                 removed,
                 revokedTokens,
                 doubtAnsweredIndex,
-                minutes);
+                minutes,
+                formerRetention);
+    }
+
+    public Policy with(FormerRetention restored) {
+        return new Policy(
+                settings,
+                settingsChanged,
+                nextLedgerId,
+                draining,
+                revokedMembers,
+                removed,
+                revokedTokens,
+                doubtAnsweredIndex,
+                expiryWaitMinutes,
+                restored);
     }
 
     /** Removes the draining nodes that hold nothing any more. */
@@ -159,6 +185,7 @@ public record Policy(
                 removed,
                 tokens,
                 doubtAnsweredIndex,
-                expiryWaitMinutes);
+                expiryWaitMinutes,
+                formerRetention);
     }
 }

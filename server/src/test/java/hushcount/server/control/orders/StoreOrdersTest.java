@@ -8,8 +8,10 @@ import hushcount.server.admin.AdminRequest;
 import hushcount.server.control.PaperCluster;
 import hushcount.server.control.release.Agreement;
 import hushcount.server.control.release.Calendar;
+import hushcount.server.control.release.Retention;
 import hushcount.server.control.state.ControllerState;
 import hushcount.server.identity.Genesis;
+import hushcount.server.identity.NodeAddress;
 import hushcount.server.settings.SettingsToml;
 import hushcount.server.view.Day;
 import hushcount.server.view.Level;
@@ -88,19 +90,43 @@ class StoreOrdersTest {
         cluster.commit(
                 orders().offload(new Protocol.Offload(cluster.state.schedule().version(), Set.of(DAY)))
                         .next());
-        ControllerState copy = cluster.state;
+        assertThat(afterRestoring("privacy.epsilon = 3").policy().settings())
+                .isEqualTo(SettingsToml.parse(STORE + "store.local_days = 1\nprivacy.epsilon = 3"));
+    }
+
+    @Test
+    void butOnlyWhileADayHasLeftTheNodes() {
+        publish(60);
+        assertThat(afterRestoring("privacy.epsilon = 3").schedule().store()).isNull();
+    }
+
+    @Test
+    void aRestoredShorterRetentionWaitsForItsFirstDay() {
+        publish(60);
+        int before = Retention.ordered(cluster.state);
+        ControllerState restored = afterRestoring(STORE + "retention.days = 1");
+        int first = Calendar.firstUnfrozenDay(cluster.state);
+
+        // An abandonment leaves no open plan that could hold the longer one.
+        List<NodeAddress> nodes = restored.topology().roster().nodes();
+        assertThat(Retention.ordered(Calendar.abandon(restored, first - 1, nodes)))
+                .isEqualTo(before)
+                .isNotEqualTo(1);
+        assertThat(Retention.ordered(Calendar.abandon(restored, first, nodes))).isEqualTo(1);
+    }
+
+    private ControllerState afterRestoring(String newerSettings) {
         Instant later = PaperCluster.START.plusSeconds(3660);
+        cluster.freeze(later.toEpochMilli());
+        ControllerState copy = cluster.state;
         Genesis genesis = Genesis.create(
                 copy.topology().roster().nodes(),
                 copy.policy().settings(),
                 copy.topology().tokens(),
                 PaperCluster.START.toEpochMilli());
-        ControllerState storeless = copy.with(copy.policy().with(SettingsToml.parse("privacy.epsilon = 3"), later));
-
-        ControllerState restored = ControllerBackup.of(storeless, genesis, later.toEpochMilli())
+        ControllerState changed = copy.with(copy.policy().with(SettingsToml.parse(newerSettings), later));
+        return ControllerBackup.of(changed, genesis, later.toEpochMilli())
                 .restoreInto(copy, later.toEpochMilli(), null);
-        assertThat(restored.policy().settings())
-                .isEqualTo(SettingsToml.parse(STORE + "store.local_days = 1\nprivacy.epsilon = 3"));
     }
 
     @Test
