@@ -83,11 +83,13 @@ export async function loadFigures(topic, source) {
       const first = (aligned && one.released) || from;
       const span =
         aligned && one.releasedAt ? seriesSince(one.releasedAt) : { from: first, to: daysAt(first).minute, zone };
-      const [totals, periods] = await Promise.all([
-        readRows(urlOf("counts"), { ...spanOfTotal(one.start), ...sumOf(one.name) }).catch(ifUnpublished),
-        readRows(urlOf("series"), { ...span, per: hourly ? "1h" : "1d", ...sumOf(one.name) }).catch(ifUnpublished),
-      ]);
-      return { ...one, from: first, total: totals[0], periods };
+      const [total] = await readRows(urlOf("counts"), { ...spanOfTotal(one.start), ...sumOf(one.name) }).catch(
+        ifUnpublished,
+      );
+      const periods = await loadPeriods({ ...span, per: hourly ? "1h" : "1d", ...sumOf(one.name) }, total).catch(
+        ifUnpublished,
+      );
+      return { ...one, from: first, total, periods };
     }),
   );
 
@@ -105,6 +107,17 @@ export async function loadFigures(topic, source) {
 }
 
 /** @typedef {Awaited<ReturnType<typeof loadFigures>>} Figures */
+
+/**
+ * A series cannot start past the retention. A total can, and tells where its counts begin.
+ * @param {object} question
+ * @param {Row | undefined} total
+ */
+const loadPeriods = (question, total) =>
+  readRows(urlOf("series"), question).catch((error) => {
+    if (!(error instanceof Problem && error.status === 410 && total?.change_since)) throw error;
+    return readRows(urlOf("series"), { ...question, from: formatMinute(parseMinute(total.change_since) + 1) });
+  });
 
 /**
  * A release may lie before the cluster, or past its retention.

@@ -1,11 +1,13 @@
 // Pages under the layout of examples/tidewell.toml: daily plays by artist, and hourly saves by album. There is no noise.
 import { test } from "node:test";
 import { follow, shows, startDashboard } from "./browser.js";
+import { until } from "./cluster.js";
 
 const OWN = "from_catalogue = true, share = 0.1, points = 100, per_key = 4";
 const { cluster, open } = await startDashboard(
   `privacy.epsilon = 1e7
 estimate.share = 0
+retention.days = 3
 rollups = [
   { key = ["track"], share = 0.1 },
   { key = ["artist"], where = { type = "play" }, publish = "daily", ${OWN} },
@@ -53,4 +55,15 @@ test("opens with the rollup of a subject whose tracks are too many to add up", a
   const tracks = Array.from({ length: 250_001 }, (_, id) => ({ track: `a${id}`, artist: "Ada", artist_id: "7" }));
   await cluster.call("operator", "catalogue", tracks);
   await shows(await open({ page: "artist", name: "Ada", from: "2026-03-06" }), "#profile-totals .value", /^500$/);
+});
+
+test("charts the retained days of a range that starts before them", async () => {
+  for (const day of ["08", "09", "10"]) await cluster.advanceTo(`2026-03-${day}T12:00:00Z`);
+  await cluster.play(70, { track: "a1", region: "US", type: "play", time: "2026-03-10T12:00:00Z" });
+  await cluster.advanceTo("2026-03-10T12:30:00Z");
+  await until(async () => (await cluster.call("analyst", "counts?track=a1&since=7d")).change_since > "2026-03-06");
+  const page = await open({ page: "track", name: "a1", from: "2026-03-06", zone: "Europe/Berlin" });
+  await shows(page, "#profile-totals", "without counts");
+  await page.locator("#trends").press("ArrowLeft");
+  await shows(page, "#trends-readout", / 70 /);
 });
