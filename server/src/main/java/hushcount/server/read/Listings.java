@@ -307,7 +307,8 @@ public final class Listings {
                     }
                 }));
         if (!keys.isEmpty()) {
-            lookUp(keys, stop).forEachOrdered(reading -> sumOfEachKey.remove().add(reading));
+            lookUp(keys, stop, Exposure.of(keys, stop.release(), List.of(stop)))
+                    .forEachOrdered(reading -> sumOfEachKey.remove().add(reading));
         }
         return whole;
     }
@@ -364,14 +365,15 @@ public final class Listings {
             return everyListedOfDay(stop, filter);
         }
         makeRoomForPages();
-        return lookUp(listedOnAnyDay(stop, selection, filter), stop);
+        List<byte[]> keys = listedOnAnyDay(stop, selection, filter);
+        return lookUp(keys, stop, Exposure.of(keys.size(), stop));
     }
 
     /** Keys that may be unlisted, such as those listed only yesterday, have the limits of those that an analyst names. */
-    private Stream<Reading> lookUp(List<byte[]> keys, Stop stop) {
+    private Stream<Reading> lookUp(List<byte[]> keys, Stop stop, Exposure exposure) {
         SteadyLookUp lookUp = new SteadyLookUp(env, counters);
         Bridge bridge = new Bridge(stop, stop.release().keys(), editions);
-        room.admitLookUp(Exposure.of(keys.size(), stop));
+        room.admitLookUp(exposure);
         return inRuns(keys, stop, bridge).stream().flatMap(some -> {
             room.takeTurn();
             RowReadings readings = new RowReadings(lookUp, room, editions, List.of(stop), some);
