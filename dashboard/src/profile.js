@@ -140,7 +140,7 @@ export async function loadProfile(scene, kind) {
 
   const topic = { ...about, subjects };
   const first = await attempt(topic, inZone(wanted, topic));
-  const standIn = wanted !== tracks && !first.figures?.subjects[0]?.total && tracks;
+  const standIn = wanted !== tracks && typeof first.figures?.subjects[0]?.total?.change !== "number" && tracks;
   const read = standIn ? await attempt(topic, standIn) : first;
   const rollupRefusal = standIn ? first.refusal || "It has no count of these days that you can see." : "";
   return { ...topic, ...read, ...daysOf(topic, read.source), sources, absent, rollupRefusal };

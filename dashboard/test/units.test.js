@@ -38,6 +38,10 @@ test("calls the plays of tracks that stand in events, and gives all of a finishe
   await shows(page, "#profile-totals", /600 to 600.*Events from 2026-03-06 to 2026-03-06/);
 });
 
+test("adds up tracks for days from before the rollup of listeners", async () => {
+  await shows(await open({ page: "label", name: "Harbour" }), "#profile-totals", /600 to 600.*Events from/);
+});
+
 test("gives a ranked sum an upper end only if it has all of its keys", async () => {
   await shows(await open({ by: "artist", "only.region": "US" }), "#ranking .quality", "good");
   const worldwide = await open({ by: "artist" });
