@@ -6,7 +6,7 @@
 
 **Cause.** Rows may all end in a spare separator. One row was enough to show that habit, and it then held for good.
 
-**Fix.** The habit takes two rows, unless the last column is one that is read. Any narrower row ends it. [A395](A395.md) and [L390](L390.md) corrected both rules. A wide row with a cell that starts with a space, as ` World` does, shows no habit.
+**Fix.** The habit takes two rows, unless the last column is one that is read. Any narrower row ends it. [A395](A395.md) and [L390](L390.md) corrected both rules. A wide row with a key that starts with a space, as ` World` does, shows no habit.
 
 **Cost.** A sound lone row with a spare separator after an unread column is refused.
 

@@ -6,7 +6,7 @@
 
 **Cause.** [A326](A326.md)'s fix let any narrower row end that habit for good.
 
-**Fix.** Once 16 rows have shown the habit, it takes as many narrower rows to end it as have shown it. A row that has plainly lost a cell says nothing about the others: its time is out of place, or it lacks a last value that is needed.
+**Fix.** Once 16 rows have shown the habit, it takes as many narrower rows to end it as have shown it. One row that has plainly lost a cell says nothing about the others: its time is out of place, or it lacks a last value that is needed.
 
 **Cost.** Until then a row with moved columns passes for one of the habit, whose shape it has. A326's test demanded that one narrower row after 20 end the habit, which is this bug; it now takes 20.
 A sound narrower row among the first 16 still ends the habit, since the wider ones may then be a popular title's moved rows. Each is refused with that reason.

@@ -108,6 +108,11 @@ final class CsvHeader {
         return Arrays.stream(columnOfSource).anyMatch(read -> read == column);
     }
 
+    boolean holdsKeyField(int column, EventLayout layout) {
+        return IntStream.range(0, columnOfSource.length)
+                .anyMatch(source -> columnOfSource[source] == column && layout.holdsOnlyFields(source));
+    }
+
     boolean mustBeFilled(int column, EventLayout layout) {
         return IntStream.range(0, columnOfSource.length)
                 .anyMatch(source -> columnOfSource[source] == column && layout.mustBeFilled(source));

@@ -263,14 +263,23 @@ final class CsvReader implements EventReader {
         return input.comesSoon(next) && input.at(next) >= 0 && row.scan(next, separator, headerCells) == null;
     }
 
-    /** A row says nothing about the others if it seems to have split a cell, as in Hello, World, or to have lost one. */
     private boolean showsWidth(CsvHeader columns) {
-        if (row.width() != headerCells) {
-            return row.width() > headerCells && row.filledCells() > 0 && !row.hasCellAfterSpace();
-        }
-        return row.filledCells() == headerCells
-                || (!columns.mustBeFilled(row.filledCells(), layout)
-                        && (layout.listsKeys() || hasTime(columns, namesIn(row))));
+        return row.width() == headerCells
+                ? !(seemsToLackACell(columns) && width.overlooksShortRow())
+                : row.width() > headerCells && row.filledCells() > 0 && !seemsSplit(columns);
+    }
+
+    private boolean seemsToLackACell(CsvHeader columns) {
+        return row.filledCells() < headerCells
+                && (columns.mustBeFilled(row.filledCells(), layout)
+                        || (!layout.listsKeys() && !hasTime(columns, namesIn(row))));
+    }
+
+    /** As Hello, World is, without quotes. */
+    private boolean seemsSplit(CsvHeader columns) {
+        return !columns.mustBeFilled(columns.namedColumns() - 1, layout)
+                && IntStream.range(1, row.filledCells())
+                        .anyMatch(cell -> row.keepsSpace(cell) && columns.holdsKeyField(cell, layout));
     }
 
     private @Nullable String shapeFault(CsvHeader columns) {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import hushcount.formats.input.ParsedEvent.Value;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the cells of the row at the start of the input, without consuming it, so that a bad row can be cut short. */
@@ -192,19 +193,10 @@ final class CsvRow {
                 return false;
             }
         }
-        return hasCellAfterSpace();
+        return IntStream.range(1, filledCells).anyMatch(this::keepsSpace);
     }
 
-    boolean hasCellAfterSpace() {
-        for (int cell = 1; cell < filledCells; cell++) {
-            if (keepsSpace(cell)) {
-                return true;
-            }
-        }
-        return false;
-    }
-
-    private boolean keepsSpace(int cell) {
+    boolean keepsSpace(int cell) {
         return starts[cell] < ends[cell] && !quoted[cell] && input.bytes()[input.start() + starts[cell]] == ' ';
     }
 

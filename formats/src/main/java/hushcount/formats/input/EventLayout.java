@@ -21,7 +21,6 @@ public final class EventLayout {
 
     private final List<String> sources = new ArrayList<>();
     private final Wanted paths = new Wanted();
-    private final Wanted pathsWithoutFallbacks = new Wanted();
     private final int sourcesOfParts;
     private final TimeFormat timeFormat;
     /** Sources that a CSV header may lack. */
@@ -72,10 +71,6 @@ public final class EventLayout {
         sourcesOfParts = sources.size();
         conditionSources =
                 conditions.stream().map(Condition::name).mapToInt(this::source).toArray();
-        IntStream firstChoices =
-                Stream.of(choices).flatMapToInt(part -> IntStream.of(part).limit(1));
-        IntStream.concat(firstChoices, IntStream.of(conditionSources))
-                .forEach(source -> pathsWithoutFallbacks.add(sources.get(source), source));
     }
 
     /**
@@ -216,8 +211,12 @@ public final class EventLayout {
         return paths;
     }
 
-    public Wanted pathsWithoutFallbacks() {
-        return pathsWithoutFallbacks;
+    public Wanted pathsWithout(BitSet unread) {
+        Wanted rest = new Wanted();
+        IntStream.range(0, sources.size())
+                .filter(source -> !unread.get(source))
+                .forEach(source -> rest.add(sources.get(source), source));
+        return rest;
     }
 
     /** Whether its records are keys to look up, and not events. */

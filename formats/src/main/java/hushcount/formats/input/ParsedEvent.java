@@ -5,8 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import hushcount.wire.EventRules;
 import java.time.DateTimeException;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -52,7 +54,6 @@ public final class ParsedEvent {
     private boolean skipped;
     private boolean fromAnswer;
     private boolean lacksField;
-    private boolean isBeyondFallbacks;
     private int missingSource;
     private long line;
     private long timeMillis;
@@ -133,7 +134,6 @@ public final class ParsedEvent {
         problem = null;
         skipped = false;
         fromAnswer = false;
-        isBeyondFallbacks = false;
         lacksField = false;
         missingSource = EventLayout.UNREAD;
         rawFrom = rawTo = 0;
@@ -195,14 +195,24 @@ public final class ParsedEvent {
         values[source].length = NULL;
     }
 
-    /** Whether the record is skipped, invalid or an event whatever its fallbacks hold. */
-    public boolean needsNoFallback() {
-        return skipped
-                || isBeyondFallbacks
-                || (problem == null
-                        && IntStream.range(0, chosen.length)
-                                .allMatch(part ->
-                                        layout.choices[part].length == 0 || chosen[part] == layout.choices[part][0]));
+    /** For a record that was read without those sources: whether they could have changed what it is. */
+    public boolean dependsOn(BitSet unread) {
+        if (IntStream.of(layout.conditionSources).anyMatch(unread::get)) {
+            return true;
+        }
+        boolean reachesOne = false;
+        for (int[] sources : layout.choices) {
+            OptionalInt taken = IntStream.of(sources)
+                    .filter(source -> unread.get(source) || values[source].length > 0 || values[source].fault != null)
+                    .findFirst();
+            if (taken.isPresent() && unread.get(taken.getAsInt())) {
+                reachesOne = true;
+            } else if (taken.isPresent() ? values[taken.getAsInt()].fault != null : sources.length > 0) {
+                // It is invalid in any case.
+                return false;
+            }
+        }
+        return reachesOne && !skipped;
     }
 
     /** The source whose absence made the record invalid, or {@link EventLayout#UNREAD}. */
@@ -268,17 +278,11 @@ public final class ParsedEvent {
         missingSource = problem == null && length == MISSING ? first : missingSource;
         String absence =
                 length == MISSING ? "is missing" : length == NULL || values[first].spellsNull ? "is null" : "is empty";
-        isBeyondFallbacks |= !hasFallback;
-        blame(first, Objects.requireNonNullElse(values[first].fault, absence));
+        fail(first, Objects.requireNonNullElse(values[first].fault, absence));
         return first;
     }
 
     private void fail(int source, String reason) {
-        isBeyondFallbacks = true;
-        blame(source, reason);
-    }
-
-    private void blame(int source, String reason) {
         if (problem == null) {
             overrule('"' + layout.sources().get(source) + "\" " + reason);
         }

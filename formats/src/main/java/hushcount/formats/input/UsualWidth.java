@@ -15,11 +15,16 @@ final class UsualWidth {
     private boolean isOfSeveralRows;
     private long usualRows;
     private long narrowerRows;
+    private long shortRows;
 
     /** With the first row's width, and those of the rows that were looked at ahead. */
     void begin(List<Integer> widths) {
         change(widths.stream().min(Integer::compare).orElse(0));
         isOfSeveralRows = widths.size() > 1;
+        if (isKnown()) {
+            // One that was seen ahead will come again.
+            shortRows = 0;
+        }
     }
 
     void see(int width) {
@@ -29,6 +34,11 @@ final class UsualWidth {
         } else if (width < cells && (++narrowerRows >= usualRows || usualRows < FIRST_ROWS)) {
             change(width);
         }
+    }
+
+    /** One row that seems to lack a cell is a mishap, and further ones are the file's way. */
+    boolean overlooksShortRow() {
+        return shortRows++ == 0;
     }
 
     private void change(int width) {

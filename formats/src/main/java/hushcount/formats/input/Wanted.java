@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /** The names wanted in one object, or the indexes in one array. */
 public final class Wanted {
@@ -35,6 +36,13 @@ public final class Wanted {
     /** Whether neither the value nor anything inside it is read. */
     public boolean isNothing() {
         return source == EventLayout.UNREAD && inside.isEmpty();
+    }
+
+    /** The layout's sources that are this value, or inside it. */
+    public IntStream sources() {
+        return IntStream.concat(
+                isValue() ? IntStream.of(source) : IntStream.empty(),
+                inside.values().stream().flatMapToInt(Wanted::sources));
     }
 
     /** Each dot is either part of a name or a step into an object or array. */

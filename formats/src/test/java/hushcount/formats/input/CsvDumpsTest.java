@@ -117,6 +117,22 @@ class CsvDumpsTest {
     }
 
     @Test
+    void aPaddedColumnSpoilsNoRowThatEndsInASeparator() throws IOException {
+        for (String header : List.of("event_id,user,time,track,ms,region\n", "event_id,user,time,track,ms,note\n")) {
+            assertThat(tracks(layout(Map.of(), List.of()), header + "e, 7,@,a,   42,US,\n".repeat(3)))
+                    .containsOnly("a");
+        }
+    }
+
+    @Test
+    void rowsWithTheirTimeInAFallbackStillExposeMovedColumns() throws IOException {
+        String moved = "e,u,,@,10,000 Days,\n";
+        String rows = "event_id,user,time,seen,track,note\n" + moved + "e,u,,@,a,\n" + moved + "e,u,,@,b,\n";
+        assertThat(tracks(layout(Map.of("time", List.of("time", "seen")), List.of()), rows))
+                .containsExactly("invalid", "a", "invalid", "b");
+    }
+
+    @Test
     @KnownBug(ids = "A326", shownBy = "rows that are all split alike")
     void norDoThoseWithoutASpace() throws IOException {
         assertThat(tracks(PLAIN, "event_id,user,time,track,region,playlist\n" + "e,u,@,10,000 Days,US,\n".repeat(2)))

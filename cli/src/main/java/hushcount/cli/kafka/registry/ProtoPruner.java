@@ -33,9 +33,9 @@ final class ProtoPruner {
                 && field.getMessageType().isPlaceholder();
     }
 
-    private static void requireType(FieldDescriptor field) throws RegistryRecords.NoSchema {
+    private static void requireType(FieldDescriptor field, Wanted inside) throws RegistryRecords.NoSchema {
         if (lacksType(field)) {
-            throw new RegistryRecords.NoType(field.getName());
+            throw new RegistryRecords.NoType(field.getName(), inside);
         }
     }
 
@@ -47,7 +47,7 @@ final class ProtoPruner {
         // Also if the message leaves the field out, as it does an enum's first value. No path leads into an enum.
         for (FieldDescriptor field : type.getFields()) {
             if (wanted.named(field.getName()).isValue()) {
-                requireType(field);
+                requireType(field, wanted.named(field.getName()));
             }
         }
         ByteString.Output pruned = ByteString.newOutput();
@@ -61,7 +61,7 @@ final class ProtoPruner {
                 skip(in, tag);
                 continue;
             }
-            requireType(field);
+            requireType(field, inside);
             if (!fits(field, tag)) {
                 throw new IOException(field.getName() + " is of another type");
             } else if (!isDelimited(field)) {

@@ -7,8 +7,10 @@ import hushcount.formats.input.Wanted;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.BitSet;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 
 /** Turns records that start with a zero byte and their schema's id into JSON. For any thread. */
 public final class RegistryRecords {
@@ -30,8 +32,11 @@ public final class RegistryRecords {
     static final class NoType extends NoSchema {
         private static final long serialVersionUID = 1;
 
-        NoType(String field) {
+        private final int[] sources;
+
+        NoType(String field, Wanted inside) {
             super("the registry lacks the type of its field " + field);
+            sources = inside.sources().toArray();
         }
     }
 
@@ -39,16 +44,21 @@ public final class RegistryRecords {
         this.registry = registry;
     }
 
-    /** A fallback of a type that the registry lacks costs no record that can do without fallbacks. */
+    /** A field of a type that the registry lacks costs only the records that need it. */
     public byte[] toJson(byte[] record, EventLayout layout) throws IOException {
+        return toJson(record, layout, layout.paths(), new BitSet());
+    }
+
+    private byte[] toJson(byte[] record, EventLayout layout, Wanted wanted, BitSet unread) throws IOException {
         try {
-            return toJson(record, layout.paths());
+            return toJson(record, wanted);
         } catch (NoType e) {
-            byte[] json = toJson(record, layout.pathsWithoutFallbacks());
-            if (RecordParser.JSON.parse(json, layout).needsNoFallback()) {
-                return json;
+            IntStream.of(e.sources).forEach(unread::set);
+            byte[] json = toJson(record, layout, layout.pathsWithout(unread), unread);
+            if (RecordParser.JSON.parse(json, layout).dependsOn(unread)) {
+                throw e;
             }
-            throw e;
+            return json;
         }
     }
 

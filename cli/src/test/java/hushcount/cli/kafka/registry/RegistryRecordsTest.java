@@ -354,11 +354,11 @@ class RegistryRecordsTest {
     @ParameterizedTest
     @ValueSource(strings = {"home", "home.code"})
     void aFallbackWhoseTypeTheRegistryLacksCostsOnlyTheRecordsThatReachIt(String fallback) throws IOException {
-        int schema =
-                proto3("message Play { string user = 1; string time = 2; string region = 3; absent.Home home = 4; }");
+        int schema = proto3(
+                "message Play { string user = 1; string time = 2; string region = 3; absent.Home home = 4; string device = 5; }");
         EventLayout layout = new EventLayout(
                 List.of("region"),
-                Map.of("region", List.of("region", fallback)),
+                Map.of("region", List.of("region", fallback), "user", List.of("user", "device")),
                 List.of(),
                 TimeFormat.RFC_3339,
                 false);
@@ -369,6 +369,8 @@ class RegistryRecordsTest {
         assertThat(read(schema, withHome.concat(field(3, "US")), layout)).isEqualTo("US");
         ByteString noUser = FIRST_TYPE.concat(field(3, "US")).concat(field(4, field(1, "DE")));
         assertThat(read(schema, noUser, layout)).contains("\"user\" is");
+        assertThat(read(schema, noUser.concat(field(2, "2026-01-01T00:00:00Z")).concat(field(5, "d")), layout))
+                .isEqualTo("US");
         assertThat(read(schema, play, "home.code")).contains("is missing");
         assertThatIOException()
                 .isThrownBy(() -> read(schema, withHome, layout))
