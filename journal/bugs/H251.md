@@ -6,9 +6,9 @@
 
 **Cause.** Each stream held 12 MiB of its lane while it waited for its socket. Downloads did the same, so that other large reads got 429.
 
-**Fix.** Once an answer has waited 250 ms for its reader, and another request waits for memory, it drops its pages and gives its heap back. It goes on after its last key in pages of 768 rows, which need no claim.
-Thin pages for all would multiply the calls to the counters, and spooling would need a release's size on the disk for each reader.
+**Fix.** Once an answer has waited 250 ms for its reader, and another request waits for memory, it drops its pages and gives its heap back. It goes on after its last key, and keeps each further page compressed, which needs no claim.
+Thin pages were tried first ([H528](H528.md)). Spooling would need room on the disk for each reader.
 
-**Cost.** Such a reader stays on thin pages until that release ends. A Parquet download keeps its heap, since the format gathers rows.
+**Cost.** Until that release ends, such a reader's next page is no longer fetched ahead. A Parquet download keeps its heap, since the format gathers rows.
 
 **Test.** `CrowdedNodeIT.readersWhoTakeNothingLeaveRoomForAPromptOne`.

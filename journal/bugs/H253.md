@@ -10,8 +10,8 @@
 
 **What failed.** The first version did not ask how the followers see each other. `StarvedGroupTest` showed that it changed leaders when every node was slow.
 
-**Seen,** with that first version, once, on a busy machine: the longest wait was 2.1 s.
+**Seen,** with that first version, once, on a busy machine: the longest wait was 2.1 s. With the second, another model saw 0.9, 1.8 and 10.6 s, for queues of 0.2, 1 and 2 s each way.
 
-**Cost.** Such a hand-over can keep events waiting for up to 8.4 s.
+**Cost.** Events wait during such a hand-over.
 
-**Test.** `RoundTripsTest`. It replaces an expected failure that asked the controller for the move, which cannot help when the controller's own leader is the slow one.
+**Test.** `RoundTripsTest`. It replaces an expected failure that asked the controller for the move, which cannot help when the controller's own leader is the slow one. That model found it less strict, so it now counts the delay against time-outs, and asks for the lead back. A node that lags but answers promptly is left to the older relief, which `PlacementReconcilerTest` covers.

@@ -19,15 +19,11 @@ import java.util.stream.StreamSupport;
 
 /** The listed readings at a stop within one day, one page after another. The first is fetched at once. */
 final class PagedReadings extends Spliterators.AbstractSpliterator<Reading> {
-    /** They fit the heap that any read may take unasked. */
-    private static final int THIN_PAGE_ROWS = 768;
-
     private final Environment env;
     private final CounterReader counters;
     private final Room room;
     private final Stop stop;
-    private final KeyFilter filter;
-    private ListedPages pages;
+    private final ListedPages pages;
     private Iterator<Reading> readings;
     private byte[] lastKey = {};
 
@@ -37,7 +33,6 @@ final class PagedReadings extends Spliterators.AbstractSpliterator<Reading> {
         this.counters = counters;
         this.room = room;
         this.stop = stop;
-        this.filter = filter;
         pages = new ListedPages(counters, stop, filter);
         readings = nextPage();
     }
@@ -46,9 +41,9 @@ final class PagedReadings extends Spliterators.AbstractSpliterator<Reading> {
         return StreamSupport.stream(this, false);
     }
 
-    /** Drops the rows that it holds, and goes on in thin pages. */
+    /** Drops the rows that it holds, and goes on with a few at a time. */
     void shrink() {
-        pages = new ListedPages(counters, stop, filter, lastKey, THIN_PAGE_ROWS);
+        pages.shrink(lastKey);
         readings = Collections.emptyIterator();
     }
 

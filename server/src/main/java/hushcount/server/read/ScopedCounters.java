@@ -62,14 +62,8 @@ record ScopedCounters(CounterReader all, ChartReader charts, Editions editions) 
 
     @Override
     public CompletableFuture<Page> listed(
-            Topology topology,
-            Published day,
-            @Nullable Integer since,
-            int minute,
-            KeyFilter filter,
-            byte[] after,
-            int mostRows) {
-        return all.listed(topology, day, since, minute, narrowed(filter, day), after, mostRows);
+            Topology topology, Published day, @Nullable Integer since, int minute, KeyFilter filter, byte[] after) {
+        return all.listed(topology, day, since, minute, narrowed(filter, day), after);
     }
 
     @Override

@@ -166,7 +166,7 @@ public final class FileCopier implements AutoCloseable {
     /** Whether a fetch failed because the node has nothing to offer, and not because it is silent or busy. */
     public static boolean isDenial(IOException failure) {
         return RpcException.is(RpcException.Kind.REMOTE, Objects.requireNonNullElse(failure.getCause(), failure))
-                && !String.valueOf(failure.getMessage()).contains(FileLender.TOO_MANY_BORROWERS);
+                && !String.valueOf(failure.getMessage()).contains(FileLender.BUSY);
     }
 
     /** Whether another node may still read a file that was deleted here. */

@@ -24,7 +24,7 @@ import java.util.concurrent.Semaphore;
 
 /** The serving end of {@link FileCopier}. A loan holds its files open, so that deleting them does not break a copy. */
 final class FileLender implements AutoCloseable {
-    static final String TOO_MANY_BORROWERS = " nodes are already copying that from this node";
+    static final String BUSY = "this node is busy: ";
 
     private static final int PIECE_BYTES = 1 << 20;
     private static final int MOST_LOANS = 32;
@@ -123,10 +123,10 @@ final class FileLender implements AutoCloseable {
                 .filter(other -> other.offer.equals(loan.offer))
                 .count();
         if (borrowers >= loan.offer.mostBorrowers()) {
-            throw new IOException(borrowers + TOO_MANY_BORROWERS);
+            throw new IOException(BUSY + borrowers + " nodes are already copying that from it");
         }
         if (!freeLoans.tryAcquire()) {
-            throw new IOException("this node is already serving " + MOST_LOANS + " copies");
+            throw new IOException(BUSY + "it is already serving " + MOST_LOANS + " copies");
         }
         // Random, so that a loan from before a restart is not mistaken for a new one.
         long id = env.random().nextLong();

@@ -84,7 +84,7 @@ final class Expect {
     void risers(int since, int minute, int n) {
         KeyFilter all = KeyFilter.all(0);
         same(
-                reader.listed(topology, day, since, minute, all, new byte[0], CounterReader.PAGE_ROWS)
+                reader.listed(topology, day, since, minute, all, new byte[0])
                         .join()
                         .rows(),
                 listed(since, minute, all, true));

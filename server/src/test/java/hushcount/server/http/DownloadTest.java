@@ -75,6 +75,16 @@ class DownloadTest extends WithStagedNode {
     }
 
     @Test
+    void busyCountersCutNoDownloadThatHasBegun() throws Exception {
+        playMany();
+        String whole = node.get(RELEASE).text();
+        node.counters.pagesAsked.set(0);
+        node.counters.shedsPage = asked -> asked % 3 > 0;
+
+        assertThat(node.get(RELEASE).text()).isEqualTo(whole);
+    }
+
+    @Test
     void csvCannotRunAsAFormula() throws Exception {
         List.of("=1", "+1+1", "-12", "'=1+1", "\t1+1+1", " @SUM()", "a;=1+1+1", "'tis true")
                 .forEach(track -> node.counters.play(1, 0, track, "XX"));

@@ -13,6 +13,7 @@ import hushcount.server.catalogue.LocalFiles;
 import hushcount.server.counter.query.CounterReader;
 import hushcount.server.counter.query.KeyCounts;
 import hushcount.server.counter.query.KeyFilter;
+import hushcount.server.counter.query.OverloadException;
 import hushcount.server.counter.query.Page;
 import hushcount.server.counter.query.Row;
 import hushcount.server.counter.query.UnavailableException;
@@ -26,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAccumulator;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -47,6 +49,8 @@ final class StagedCounters implements CounterReader {
     private final NavigableMap<byte[], Integer> listings = new ConcurrentSkipListMap<>(Arrays::compareUnsigned);
     private final NavigableMap<byte[], Integer> listingEnds = new ConcurrentSkipListMap<>(Arrays::compareUnsigned);
     final LongAccumulator mostBytesAsked = new LongAccumulator(Math::max, 0);
+    final AtomicInteger pagesAsked = new AtomicInteger();
+    volatile IntPredicate shedsPage = _ -> false;
     private final LocalFiles files;
 
     StagedCounters(LocalFiles files) {
@@ -165,10 +169,13 @@ final class StagedCounters implements CounterReader {
 
     @Override
     public CompletableFuture<Page> listed(
-            Topology topology, Published day, Integer since, int minute, KeyFilter filter, byte[] after, int mostRows) {
-        int limit = Math.min(mostRows, PAGE_ROWS);
-        List<Row> rows = rows(day, since, minute, filter, after).limit(limit).toList();
-        return pagesFlow.thenCompose(_ -> answer(() -> new Page(rows, rows.size() < limit)));
+            Topology topology, Published day, Integer since, int minute, KeyFilter filter, byte[] after) {
+        if (shedsPage.test(pagesAsked.getAndIncrement())) {
+            return CompletableFuture.failedFuture(new OverloadException());
+        }
+        List<Row> rows =
+                rows(day, since, minute, filter, after).limit(PAGE_ROWS).toList();
+        return pagesFlow.thenCompose(_ -> answer(() -> new Page(rows, rows.size() < PAGE_ROWS)));
     }
 
     @Override

@@ -60,8 +60,8 @@ public record SharedFileCopies(ControllerState state, NodeReports nodeReports) {
                 && couldLead(move.target()) < Math.min(2, couldLead(move.members()))
                 // The group may have committed one that is under way.
                 && state.topology().ledgers().stream()
-                        .noneMatch(
-                                old -> old.id() == shard.id() && old.placement().equals(move));
+                        .noneMatch(old -> old.id() == shard.id()
+                                && old.placement().arriving().containsAll(move.arriving()));
     }
 
     private long couldLead(List<String> nodes) {

@@ -15,8 +15,6 @@ import org.jspecify.annotations.Nullable;
  * Stages of the futures must not block.
  */
 public interface CounterReader {
-    int PAGE_ROWS = 1 << 16;
-
     /** Keys times minutes in one look-up. */
     int MOST_VALUES = 2_000_000;
 
@@ -49,18 +47,12 @@ public interface CounterReader {
      */
     default CompletableFuture<Page> listed(
             Topology topology, Published day, int minute, KeyFilter filter, byte[] after) {
-        return listed(topology, day, null, minute, filter, after, PAGE_ROWS);
+        return listed(topology, day, null, minute, filter, after);
     }
 
     /** The same. With {@code since}, the rows are those that {@link #risers} ranks. */
     CompletableFuture<Page> listed(
-            Topology topology,
-            Published day,
-            @Nullable Integer since,
-            int minute,
-            KeyFilter filter,
-            byte[] after,
-            int mostRows);
+            Topology topology, Published day, @Nullable Integer since, int minute, KeyFilter filter, byte[] after);
 
     /** The listed keys with the largest counts, ties in the order of their keys. */
     CompletableFuture<List<Row>> top(Topology topology, Published day, int minute, KeyFilter filter, int n);

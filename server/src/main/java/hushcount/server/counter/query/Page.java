@@ -4,10 +4,6 @@ import java.util.List;
 
 /** Listed rows in the order of their keys. Only the last page can be empty. */
 public record Page(List<Row> rows, boolean last) {
-    public Page cutTo(int mostRows) {
-        return rows.size() <= mostRows ? this : new Page(List.copyOf(rows.subList(0, mostRows)), false);
-    }
-
     /** Where the page after this one starts. */
     public byte[] next() {
         return rows.getLast().key();

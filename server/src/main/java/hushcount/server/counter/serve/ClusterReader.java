@@ -33,9 +33,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The asking end of reads. Large answers are put together on virtual threads, off the network's own. */
 public final class ClusterReader implements CounterReader {
-    /** A page ends where the first shard runs out, which with fewer would be almost at once. */
-    private static final int LEAST_ROWS_OF_SHARD = 8;
-
+    private static final int PAGE_ROWS = 1 << 16;
     private static final int MOST_SMALL_KEYS = 500;
     private static final int MOST_SMALL_VALUES = 8 * Minutes.PER_DAY;
     private static final int MOST_SMALL_TOP_ROWS = 32;
@@ -122,22 +120,11 @@ public final class ClusterReader implements CounterReader {
 
     @Override
     public CompletableFuture<Page> listed(
-            Topology topology,
-            Published day,
-            @Nullable Integer since,
-            int minute,
-            KeyFilter filter,
-            byte[] after,
-            int mostRows) {
+            Topology topology, Published day, @Nullable Integer since, int minute, KeyFilter filter, byte[] after) {
         int earlier = since == null ? Scan.NO_MINUTE : minuteOfDay(day, since);
         Scan scan = new Scan(
-                minuteOfDay(day, minute),
-                earlier,
-                filter,
-                false,
-                new Row(after, 0, 0),
-                pageRowsOfShard(day.proof(), mostRows));
-        return page(topology, day.proof(), scan).thenApply(page -> page.cutTo(mostRows));
+                minuteOfDay(day, minute), earlier, filter, false, new Row(after, 0, 0), pageRowsOfShard(day.proof()));
+        return page(topology, day.proof(), scan);
     }
 
     @Override
@@ -207,8 +194,8 @@ public final class ClusterReader implements CounterReader {
         });
     }
 
-    private static int pageRowsOfShard(Publication proof, int pageRows) {
-        return Math.max(Math.ceilDiv(pageRows, proof.counterShards()), LEAST_ROWS_OF_SHARD);
+    private static int pageRowsOfShard(Publication proof) {
+        return Math.ceilDiv(PAGE_ROWS, proof.counterShards());
     }
 
     /** Keys are spread evenly, so this many rows a shard nearly always hold the first n. */
@@ -219,7 +206,7 @@ public final class ClusterReader implements CounterReader {
     /** Leaves room for keys as long as the last, since a shard may have to work out its release anew for each round. */
     private static Scan nextScan(Publication proof, Scan scan, int n, Row last) {
         int wanted = topRowsOfShard(proof, n) * Math.ceilDiv(last.key().length, Scan.ROW_BYTES);
-        return scan.continuedAfter(last, Math.max(scan.limit(), Math.min(wanted, pageRowsOfShard(proof, PAGE_ROWS))));
+        return scan.continuedAfter(last, Math.max(scan.limit(), Math.min(wanted, pageRowsOfShard(proof))));
     }
 
     private CompletableFuture<Page> page(Topology topology, Publication proof, Scan scan) {

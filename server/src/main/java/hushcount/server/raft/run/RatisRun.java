@@ -298,7 +298,9 @@ public final class RatisRun implements MachineDriver.Run {
     }
 
     public void transferLeadership(String node) {
-        if (isLeader() && otherVoters().contains(node) && !followers.roundTrips.isFar(node, term())) {
+        if (isLeader()
+                && otherVoters().contains(node)
+                && (!isFar(node) || otherVoters().stream().allMatch(this::isFar))) {
             administer(() -> handOver(node, link.tuning().electionTimeout()));
         }
     }
@@ -326,7 +328,7 @@ public final class RatisRun implements MachineDriver.Run {
             return;
         }
         List<String> others = otherVoters();
-        if (others.size() < 2 || !others.stream().allMatch(node -> followers.roundTrips.isFar(node, term()))) {
+        if (others.size() < 2 || !others.stream().allMatch(this::isFar)) {
             return;
         }
         // The groups choose differently, so that one node does not get all the leads.
@@ -338,6 +340,10 @@ public final class RatisRun implements MachineDriver.Run {
                 resignTo(others, link.tuning().patience());
             }
         });
+    }
+
+    private boolean isFar(String node) {
+        return followers.roundTrips.isFar(node, term());
     }
 
     private List<String> otherVoters() {

@@ -3,7 +3,9 @@ package hushcount.server.raft.run;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.rpc.RpcHandler;
+import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
+import hushcount.server.raft.Replica;
 import hushcount.server.raft.Tuning;
 import hushcount.server.raft.host.Rig;
 import hushcount.server.raft.host.TestGroup;
@@ -11,8 +13,12 @@ import hushcount.server.view.ManualClock;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -22,7 +28,8 @@ class RoundTripsTest {
     private final RoundTrips trips = new RoundTrips(clock, Tuning.forDisk(0));
 
     /** Holds back the answers to the calls from and to one node. */
-    private record Congested(Peers peers, AtomicReference<String> slow, Executor queue) implements Peers {
+    private record Congested(Peers peers, AtomicReference<String> slow, Executor queue, Set<String> offeredTo)
+            implements Peers {
         @Override
         public String self() {
             return peers.self();
@@ -30,8 +37,13 @@ class RoundTripsTest {
 
         @Override
         public CompletableFuture<byte[]> call(Lane lane, String node, int method, byte[] request, Duration timeout) {
+            if (method == PeerMethod.RAFT_TAKE_OVER) {
+                offeredTo.add(node);
+            }
             CompletableFuture<byte[]> answer = peers.call(lane, node, method, request, timeout);
-            return List.of(self(), node).contains(slow.get()) ? answer.thenApplyAsync(bytes -> bytes, queue) : answer;
+            return List.of(self(), node).contains(slow.get())
+                    ? answer.thenApplyAsync(bytes -> bytes, queue).orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS)
+                    : answer;
         }
 
         @Override
@@ -41,15 +53,20 @@ class RoundTripsTest {
     }
 
     @Test
-    void aLeaderBehindACongestedLinkHandsOver(@TempDir Path root) {
+    void aLeaderBehindACongestedLinkHandsOverAndGetsNothingBack(@TempDir Path root) throws InterruptedException {
         Rig ratis = Rig.ratis(root);
         AtomicReference<String> slow = new AtomicReference<>("");
-        Executor queue = ratis.env().after(Duration.ofMillis(600));
+        Set<String> offeredTo = ConcurrentHashMap.newKeySet();
+        AtomicInteger slowAnswers = new AtomicInteger();
+        Executor queue = answer -> {
+            slowAnswers.incrementAndGet();
+            ratis.env().after(Duration.ofMillis(600)).execute(answer);
+        };
         var rig = new Rig(
                 ratis.env(),
                 root,
                 (disk, peers, copier, tuning) ->
-                        ratis.hosts().start(disk, new Congested(peers, slow, queue), copier, tuning));
+                        ratis.hosts().start(disk, new Congested(peers, slow, queue, offeredTo), copier, tuning));
         try (var group = new TestGroup(rig, "a", "b", "c")) {
             group.tuning = new Tuning(Duration.ofSeconds(1), 256 << 10, Duration.ZERO);
             group.startAll().assertNothingLost();
@@ -60,6 +77,19 @@ class RoundTripsTest {
                     () -> group.currentLeader()
                             .filter(node -> !node.equals(slow.get()))
                             .isPresent());
+            Replica heir = group.node(group.leader()).replica();
+            long term = heir.status().term();
+            int answered = slowAnswers.get();
+            group.await("the new leader to learn of the link", () -> slowAnswers.get() > answered + 20);
+            offeredTo.clear();
+            for (int round = 0; round < 2; round++) {
+                group.watch(() -> {
+                    if (heir.status().term() == term) {
+                        heir.transferLeadership(slow.get());
+                    }
+                });
+            }
+            assertThat(offeredTo).doesNotContain(slow.get());
             slow.set("");
             group.assertNothingLost();
         }
