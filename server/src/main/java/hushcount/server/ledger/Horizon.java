@@ -106,8 +106,10 @@ final class Horizon {
 
     /** A time that is reached even if this machine's clocks have jumped. Empty if there is none, or while the node waits for the plan of that time's day. */
     OptionalLong trustedMillis(Outlook outlook) {
+        // In this order, or a time that was agreed just before a pause would pass for one after it.
+        long gapMillis = steadyMillis() - askedAtMillis;
         OptionalLong agreed = agreedMillis(outlook);
-        carryOn(agreed);
+        carryOn(gapMillis, agreed);
         OptionalLong now = agreed.isPresent() ? agreed : carriedPlus(0);
         return hasWaited() || outlook.hasPlanAt(now) ? now : OptionalLong.empty();
     }
@@ -122,8 +124,7 @@ final class Horizon {
         return askedAtMillis - awakeSinceMillis >= WAIT_FOR_PLAN.toMillis();
     }
 
-    private void carryOn(OptionalLong agreed) {
-        long gapMillis = steadyMillis() - askedAtMillis;
+    private void carryOn(long gapMillis, OptionalLong agreed) {
         askedAtMillis += gapMillis;
         OptionalLong carried = carriedMillis.stream()
                 .map(millis -> millis + Math.min(gapMillis, LONGEST_STEP.toMillis()))

@@ -63,7 +63,7 @@ class TokenLimitsTest {
         assertThat(waited.dividedBy(1440)).isBetween(Duration.ofMillis(800), Duration.ofSeconds(1));
     }
 
-    /** Without the sums by day, z would pass 3 in 40 days. It tends to 0.75. */
+    /** Without the sums by day, z would be 2.9 after 40 days. It tends to 0.75. */
     @ParameterizedTest
     @CsvSource({"100, 3, 40", "100, 48, 400", "16000, 3, 400"})
     void norDoesAskingAboutOneDayForAsLongAsItIsKept(int keys, int nodes, int retainedDays) {

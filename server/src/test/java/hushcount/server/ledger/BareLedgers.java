@@ -20,6 +20,7 @@ import hushcount.server.raft.host.RatisHost;
 import hushcount.server.store.DiskGuard;
 import hushcount.server.store.FileCopier;
 import hushcount.server.store.MemoryNetwork;
+import hushcount.server.view.ClusterClock;
 import hushcount.server.view.ClusterView;
 import hushcount.server.view.Day;
 import hushcount.server.view.LedgerShard;
@@ -58,6 +59,7 @@ final class BareLedgers extends StagedViews implements AutoCloseable {
     private record Node(FileCopier copier, RaftHost raft, LedgerService service) {}
 
     final MemoryNetwork network;
+    final ClusterClock clock = new TestClock(0, () -> current().progress());
     volatile long freeBytes = Long.MAX_VALUE;
 
     private final LedgerLimits limits;
@@ -123,17 +125,21 @@ final class BareLedgers extends StagedViews implements AutoCloseable {
     }
 
     void start(String id, ClusterView views) throws IOException {
+        start(id, views, env, clock);
+    }
+
+    void start(String id, ClusterView views, Environment machine, ClusterClock others) throws IOException {
         Peers peers = network.join(id);
         FileCopier copier = new FileCopier(env, peers);
         RaftHost raft = hosts.start(directoryOf(id).resolve("raft"), peers, copier);
         LedgerService service = new LedgerService(
-                env,
+                machine,
                 GENESIS,
                 directoryOf(id).resolve("ledger"),
                 raft,
                 peers,
                 views,
-                new TestClock(0, () -> current().progress()),
+                others,
                 new DiskGuard(() -> freeBytes, 0),
                 limits,
                 new PrometheusRegistry());
