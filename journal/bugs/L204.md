@@ -10,4 +10,4 @@
 
 **Cost.** A node that wakes after the deadline and stays cut off erases a minute later, and [some logs later still](../ending-a-day.md).
 
-**Tests.** `HorizonTest.aJumpOfBothClocksEndsNoDay`, and `CLOCK_JUMP` in the simulation. `RememberedHorizonTest` now asks every second, where it moved the clock a minute at a time. It demands the same millisecond.
+**Tests.** `HorizonTest.aJumpOfBothClocksEndsNoDay`, `CutOffLeapTest`, and `CLOCK_JUMP` in the simulation. `RememberedHorizonTest` now asks every second, where it moved the clock a minute at a time. It demands the same millisecond.

@@ -1,5 +1,8 @@
 package hushcount.cli.plan;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+
 import hushcount.cli.api.Failure;
 import hushcount.cli.send.Destination;
 import hushcount.cli.send.Receipt;
@@ -172,9 +175,21 @@ final class EventSample implements Destination {
                 .toList();
     }
 
-    /** The sample has one in so many of the input's listeners. */
-    double oneListenerIn() {
-        return Math.pow(2, halvings);
+    /** Refuses an input in which one listener could have decided which others are in {@link #busiestDay}. */
+    void requireUncut(@Nullable Long listeners) {
+        Map<Integer, Long> byDay = kept.keySet().stream().collect(groupingBy(ListenerDay::day, counting()));
+        long onBusiest = byDay.getOrDefault(busiest().getKey(), 0L);
+        String reason = "kept shares are private only if they are measured on all of one day's input, but ";
+        if (halvings > 0) {
+            throw new Failure(reason + "it has more events than --sample. Raise that, or give only the listeners"
+                    + " whose ids hash to some fixed part");
+        }
+        if (byDay.values().stream().filter(count -> count >= onBusiest).count() > 1) {
+            throw new Failure(reason + "another day has as many listeners as the busiest. Give one day");
+        }
+        if (listeners != null && listeners < onBusiest) {
+            throw new Failure(reason + "it has more listeners than --listeners");
+        }
     }
 
     private Map.Entry<Integer, Long> busiest() {

@@ -9,7 +9,7 @@ import java.util.stream.Stream;
 
 /** A way to measure a rollup's setting {@code kept}, which readers can work out from its estimates. */
 interface KeptTables {
-    /** For generated listeners only. Real ones need {@link PrivateTables}. */
+    /** For generated listeners, or tables that are not saved. Others need {@link PrivateTables}. */
     KeptTables EXACT = KeptShares::tableUnder;
 
     /** Each size in a table is so many times the one before. */

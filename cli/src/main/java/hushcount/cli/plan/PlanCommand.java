@@ -170,6 +170,7 @@ public final class PlanCommand implements Callable<Integer> {
             throw Failure.misuse("--ask draws no plots, and takes no --out");
         }
         Audience audience;
+        boolean writesRealTables = !files.isEmpty() && writeConfig != null && options.tablesIn(given) > 0;
         KeptTables tables = KeptTables.EXACT;
         if (files.isEmpty()) {
             if (options.catalogue != null) {
@@ -182,7 +183,9 @@ public final class PlanCommand implements Callable<Integer> {
             EventSample sample = new EventSample(options.ofRows(given), (int) sampleEvents, new RefusalSamples(""));
             audience = read(given, sample);
             options.catalogueWarning().ifPresent(Progress::note);
-            tables = new PrivateTables(sample, allListeners(), given, options.tablesIn(given), new SecureRandom());
+            if (writesRealTables) {
+                tables = new PrivateTables(sample, allListeners(), given, options.tablesIn(given), new SecureRandom());
+            }
         }
         Proposal proposal = options.measureOnly
                 ? Proposal.measure(audience, given, options.questions, tables)
@@ -193,9 +196,9 @@ public final class PlanCommand implements Callable<Integer> {
         if (!files.isEmpty()) {
             (json ? System.err : System.out).println(Report.NOT_PRIVATE);
         }
-        if (!files.isEmpty() && writeConfig != null && options.tablesIn(given) > 0) {
+        if (writesRealTables) {
             Progress.note(
-                    "The kept shares in %s have noise. Using them costs the sampled listeners epsilon %s and delta %s, once."
+                    "The kept shares in %s have noise. Using them costs the sampled listeners epsilon %s and delta %s, once. That does not cover the choice of caps."
                             .formatted(writeConfig, given.epsilon(), given.delta()));
         }
         save(report.proposal().parameters(), settings);

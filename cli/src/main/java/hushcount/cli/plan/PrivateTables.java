@@ -29,6 +29,10 @@ final class PrivateTables implements KeptTables {
     /** The heaviest listeners lose the most, and sums over all small keys can bear the noise. */
     private static final double HEADROOM = 2;
 
+    // A table gives no estimates if its day's events are a quarter off.
+    private static final double HEADROOM_FOR_EVENTS = 3;
+    private static final double MOST_NOISE_OF_A_TOTAL = 0.04;
+
     /** @param scale all listeners over the sampled ones */
     private record WholeDay(double scale, double events) {}
 
@@ -39,6 +43,7 @@ final class PrivateTables implements KeptTables {
 
     /** @param listeners all of a day's; if null, those in the input */
     PrivateTables(EventSample sample, @Nullable Long listeners, Parameters budget, int tables, RandomGenerator random) {
+        sample.requireUncut(listeners);
         this.sample = sample;
         this.listeners = listeners;
         sums = new NoisySums(budget.epsilon(), budget.delta(), SUMS_FOR_THE_DAY + tables * SUMS_FOR_A_TABLE, random);
@@ -68,14 +73,19 @@ final class PrivateTables implements KeptTables {
     private WholeDay wholeDay() {
         if (wholeDay == null) {
             List<Long> events = sample.eventsOfEachListener();
-            double scale = listeners == null ? sample.oneListenerIn() : listeners / total(events, _ -> Part.of(1));
-            wholeDay = new WholeDay(scale, scale * total(events, ofOne -> Part.of(ofOne.doubleValue())));
+            double scale = listeners == null ? 1 : listeners / total(events, _ -> Part.of(1), 1);
+            wholeDay = new WholeDay(
+                    scale, scale * total(events, ofOne -> Part.of(ofOne.doubleValue()), HEADROOM_FOR_EVENTS));
         }
         return wholeDay;
     }
 
-    private double total(List<Long> events, Function<Long, Part> partOf) {
-        return Math.max(1, sums.of(events, 1, partOf).cells()[0]);
+    private double total(List<Long> events, Function<Long, Part> partOf, double headroom) {
+        Sum sum = sums.of(events, 1, partOf, headroom);
+        if (sum.stddev() > MOST_NOISE_OF_A_TOTAL * sum.cells()[0]) {
+            throw NoisySums.tooFewListeners();
+        }
+        return sum.cells()[0];
     }
 
     private static Kept widened(Kept kept, double varianceByChance) {

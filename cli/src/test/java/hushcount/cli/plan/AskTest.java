@@ -20,6 +20,8 @@ import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import picocli.CommandLine;
 
 /** The files that {@code plan --ask} reads and writes. Unless a test says otherwise, each listener plays one track eight times. */
@@ -106,7 +108,7 @@ class AskTest {
     @Test
     void aQuestionCannotTakeWhatTheWatchListLeavesTheMainKey() throws IOException {
         // It would take a share of 0.36.
-        assertThat(ask(200, "new.toml", "--ask=artist:1600:1d:4%").share()).isLessThanOrEqualTo(0.25);
+        assertThat(ask(2000, "new.toml", "--ask=artist:1600:1d:4%").share()).isLessThanOrEqualTo(0.25);
     }
 
     @Test
@@ -114,6 +116,20 @@ class AskTest {
         assertThatThrownBy(() -> ask(200, "tracks.csv", "--ask=artist:1600:7d:10%"))
                 .hasMessageContaining("is an input file");
         assertThat(catalogue).hasContent(CATALOGUE);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"--sample=10k, more events than --sample", "--listeners=1500, more listeners than --listeners"})
+    void noTableIsWrittenFromASampleThatExactCountsHaveCut(String option, String cause) {
+        assertThatThrownBy(() -> ask(2000, "new.toml", "--ask=artist:1600:7d:10%", option))
+                .hasMessageContaining(cause);
+        assertThat(work.resolve("new.toml")).doesNotExist();
+    }
+
+    @Test
+    void norFromOneWhoseEventsTheNoiseHides() {
+        assertThatThrownBy(() -> ask(200, "new.toml", "--ask=artist:1600:7d:10%"))
+                .hasMessageContaining("too few listeners");
     }
 
     @Test

@@ -24,6 +24,7 @@ import hushcount.server.view.ClusterClock;
 import hushcount.server.view.ClusterView;
 import hushcount.server.view.Day;
 import hushcount.server.view.LedgerShard;
+import hushcount.server.view.Level;
 import hushcount.server.view.Placement;
 import hushcount.server.view.Progress;
 import hushcount.server.view.Roster;
@@ -175,6 +176,13 @@ final class BareLedgers extends StagedViews implements AutoCloseable {
                 topology(nextVersion(), List.of(shards)),
                 current().schedule(),
                 current().progress());
+    }
+
+    /** Lasts until the shards are placed anew. */
+    void finalizeUpgrade() {
+        View view = current();
+        Topology topology = view.topology();
+        publish(topology.with(topology.roster().with(Level.at(5))), view.schedule(), view.progress());
     }
 
     void set(Progress progress) {

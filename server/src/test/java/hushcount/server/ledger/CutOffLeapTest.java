@@ -49,6 +49,7 @@ class CutOffLeapTest {
     void countEnoughForFiles() throws IOException {
         ledgers = new BareLedgers(root, List.of(), LedgerLimits.TINY);
         ledgers.place(new LedgerShard(1, HashRange.ALL, Placement.on(NODES), 0, 0, null));
+        ledgers.finalizeUpgrade();
         for (String node : NODES) {
             ledgers.start(
                     node,
@@ -85,7 +86,10 @@ class CutOffLeapTest {
         isBack = true;
         ledgers.network.heal();
 
-        assertThat(ledgers.send(1, COUNTED).verdict(0)).isEqualTo(Verdict.DUPLICATE);
+        Verdict verdict = Eventually.obtain(
+                "a final verdict",
+                () -> Optional.of(ledgers.send(1, COUNTED).verdict(0)).filter(given -> given != Verdict.RETRY));
+        assertThat(verdict).isEqualTo(Verdict.DUPLICATE);
     }
 
     /** It tries again if the lead changes meanwhile. */
