@@ -127,6 +127,7 @@ final class Membership {
      */
     void drain(List<String> named, boolean allBut, @Nullable Duration patience) throws IOException {
         askCluster();
+        List<NodeAddress> before = List.copyOf(members);
         Set<String> leaving = new LinkedHashSet<>(startDrains(named, allBut));
         refreshJoinSecret();
         if (patience == null) {
@@ -139,8 +140,25 @@ final class Membership {
                         + ", and goes on. 'hushcount status' says what it waits for.");
             }
         }
+        if (!allBut) {
+            requireNoneBack(before, leaving);
+        }
         System.out.println(
                 leaving.isEmpty() ? "No node is to leave." : String.join(", ", leaving) + " can be stopped.");
+    }
+
+    /** A new member at a drained node's address is not drained unasked, since it may be that node's replacement. */
+    private void requireNoneBack(List<NodeAddress> before, Set<String> drained) {
+        List<String> returns = before.stream()
+                .filter(old -> drained.contains(old.id()))
+                .flatMap(old -> members.stream()
+                        .filter(now -> !before.contains(now) && isNamed(now, old.host()) && now.port() == old.port())
+                        .map(now -> "the machine of " + old.id() + " has joined again as " + now.id()))
+                .toList();
+        if (!returns.isEmpty()) {
+            throw new Failure("the drain has ended, but " + String.join(", and ", returns)
+                    + ". Drain each new id before you wipe its disk.");
+        }
     }
 
     /** If those that stay are given, it first drains any newcomer that is not among them, and adds it to the leaving. */

@@ -128,6 +128,24 @@ class JoinIT {
     }
 
     @Test
+    void aDrainFailsIfOneOfItsMachinesIsAMemberAgain() throws IOException {
+        try (Drill drill = new Drill(work, 4, Drill.EXACT, START)) {
+            // The copies of n4 have nowhere to go until this ends, while n5 never starts and so leaves at once.
+            drill.run("admin", "maintenance", "begin", "n1").ok();
+            String machine = "127.0.0.1:" + FreePorts.find(1);
+            drill.run("admin", "add-node", machine).ok();
+            Cli.Run job =
+                    Cli.in(work).start("admin", "drain", "--wait=10m", "n4", "n5", "--dir", drill.cluster.directory());
+            started.add(job);
+            drill.awaitStatus("n5 to leave", status -> status.nodes().size() == 4);
+            drill.run("admin", "add-node", machine).ok();
+            drill.run("admin", "maintenance", "end").ok();
+            drill.playUntil("the drain's end", _ -> !job.process().isAlive());
+            job.failsWith("the machine of n5 has joined again as n6");
+        }
+    }
+
+    @Test
     void aDrainedNodeJoinsAgainOnItsOwnDisk() throws IOException {
         try (Drill drill = new Drill(work, 3, Drill.EXACT, START)) {
             drill.run("admin", "new-join-secret").ok();
