@@ -21,7 +21,7 @@ public enum Impairment {
     FULL_DISK("has a nearly full disk"),
     FULL_MEMORY("has no spare memory"),
     STALLED_DISK("has a disk that takes seconds for a write"),
-    BROKEN_LINK("cannot be reached by a member of one of its groups"),
+    BROKEN_LINK("has a broken link with a member of one of its groups"),
     WRONG_CLOCK("has a wrong clock"),
     MISSING_FILES("lacks the catalogue, or another file of the day"),
     CONTROLLER_COPY("has a copy of the controller that does not work"),

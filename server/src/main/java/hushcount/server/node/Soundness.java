@@ -9,30 +9,31 @@ import hushcount.server.peer.Peers;
 import hushcount.server.view.ClusterView;
 import hushcount.server.view.View;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /**
  * Tells a scheduler such as Kubernetes when this node is as good as down, so that it evicts no other. The scheduler then sends the
  * node no requests either. So a node with no sound peer keeps its impairments to itself: when all disks fill, reads must go on.
+ * Only a node that is cut off needs no sound peer, since the others may be serving without it.
  */
 public final class Soundness {
     private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
     /** @param reaches for each member of its groups, whether that answers it */
-    private record Opinion(boolean isSound, boolean findsCallerBehind, Map<String, Boolean> reaches) {
-        static final Opinion NONE = new Opinion(false, false, Map.of());
+    record Opinion(boolean isSound, boolean findsCallerBehind, Map<String, Boolean> reaches) {
+        boolean hasReached(String node) {
+            return reaches.getOrDefault(node, false);
+        }
 
-        /** A peer that neither of them reaches is down, which says nothing about the caller. */
-        boolean showsBrokenLink(NodeReport caller) {
-            return reaches.entrySet().stream()
-                    .anyMatch(peer -> peer.getValue()
-                            ? caller.cannotReach(peer.getKey())
-                            : peer.getKey().equals(caller.node()));
+        boolean hasMissed(String node) {
+            return !reaches.getOrDefault(node, true);
         }
     }
 
@@ -58,35 +59,63 @@ public final class Soundness {
             return CompletableFuture.completedFuture(Set.of());
         }
         NodeReport own = reports.get();
+        Map<String, Opinion> answers = new ConcurrentHashMap<>();
+        return CompletableFuture.allOf(view.topology()
+                        .peersOf(peers.self())
+                        .map(peer -> ask(peer).thenAccept(opinion -> answers.put(peer, opinion)))
+                        .toArray(CompletableFuture<?>[]::new))
+                .handle((_, _) -> toDeclare(own, view, answers));
+    }
+
+    /** @param answers by peer, without the peers that gave none */
+    static Set<Impairment> toDeclare(NodeReport own, View view, Map<String, Opinion> answers) {
         Set<Impairment> found = impairmentsIn(own, view);
-        List<CompletableFuture<Opinion>> asked =
-                view.topology().peersOf(peers.self()).map(this::ask).toList();
-        return CompletableFuture.allOf(asked.toArray(CompletableFuture<?>[]::new))
-                .thenApply(_ -> {
-                    List<Opinion> opinions =
-                            asked.stream().map(CompletableFuture::join).toList();
-                    if (opinions.stream().anyMatch(Opinion::findsCallerBehind)) {
-                        found.add(Impairment.BEHIND_LEADER);
-                    }
-                    if (opinions.stream().anyMatch(opinion -> opinion.showsBrokenLink(own))) {
-                        found.add(Impairment.BROKEN_LINK);
-                    }
-                    return opinions.stream().anyMatch(Opinion::isSound) ? found : Set.of();
-                });
+        Collection<Opinion> opinions = answers.values();
+        if (opinions.stream().anyMatch(Opinion::findsCallerBehind)) {
+            found.add(Impairment.BEHIND_LEADER);
+        }
+        if (missesLivePeer(own, view, opinions) || isReachedByNone(own.node(), opinions)) {
+            found.add(Impairment.BROKEN_LINK);
+        }
+        boolean hasSoundPeer = opinions.stream()
+                .anyMatch(opinion ->
+                        opinion.isSound() && answers.keySet().stream().noneMatch(opinion::hasMissed));
+        return hasSoundPeer || isCutOff(own, view) ? found : Set.of();
+    }
+
+    /** A peer that nobody reaches is down, which says nothing about this node. */
+    private static boolean missesLivePeer(NodeReport own, View view, Collection<Opinion> opinions) {
+        return view.topology()
+                .peersOf(own.node())
+                .filter(own::cannotReach)
+                .anyMatch(peer -> opinions.stream().anyMatch(opinion -> opinion.hasReached(peer)));
+    }
+
+    /** If only some peers miss a node, it is they who declare the broken link. */
+    private static boolean isReachedByNone(String node, Collection<Opinion> opinions) {
+        return opinions.stream().anyMatch(opinion -> opinion.hasMissed(node))
+                && opinions.stream().noneMatch(opinion -> opinion.hasReached(node));
+    }
+
+    /** Whether a node reaches none of its peers, or no majority of the controller. */
+    private static boolean isCutOff(NodeReport report, View view) {
+        List<String> others = view.topology().peersOf(report.node()).toList();
+        List<String> controller = view.topology().roster().controller().members();
+        return (!others.isEmpty() && others.stream().allMatch(report::cannotReach))
+                || 2 * controller.stream().filter(report::cannotReach).count() >= controller.size();
     }
 
     private CompletableFuture<Opinion> ask(String node) {
         return peers.call(Peers.Lane.CONTROL, node, PeerMethod.SOUNDNESS, Json.write(peers.self()), TIMEOUT)
-                .thenApply(answer -> Json.read(answer, Opinion.class))
-                .exceptionally(_ -> Opinion.NONE);
+                .thenApply(answer -> Json.read(answer, Opinion.class));
     }
 
     private Opinion opinionFor(String caller) {
         View view = views.current();
-        if (view == null) {
-            return Opinion.NONE;
-        }
-        NodeReport own = reports.get();
+        return view == null ? new Opinion(false, false, Map.of()) : opinionOf(reports.get(), view, caller);
+    }
+
+    static Opinion opinionOf(NodeReport own, View view, String caller) {
         return new Opinion(
                 impairmentsIn(own, view).isEmpty(),
                 own.ledgers().stream()
@@ -94,7 +123,7 @@ public final class Soundness {
                         .flatMap(copy -> view.topology().ledger(copy.shard()).stream())
                         .anyMatch(shard -> shard.placement().members().contains(caller)),
                 view.topology()
-                        .peersOf(peers.self())
+                        .peersOf(own.node())
                         .collect(Collectors.toMap(peer -> peer, peer -> !own.cannotReach(peer))));
     }
 
@@ -102,6 +131,9 @@ public final class Soundness {
     private static Set<Impairment> impairmentsIn(NodeReport report, View view) {
         Set<Impairment> found = Impairment.of(report, view);
         found.removeAll(Set.of(Impairment.MISSING_DAYS, Impairment.ARRIVING_COPY));
+        if (isCutOff(report, view)) {
+            found.add(Impairment.BROKEN_LINK);
+        }
         return found;
     }
 }
