@@ -108,10 +108,8 @@ record Sparing(Judge judge, Ailment ailment) {
         }
     }
 
-    /** {@code status --wait} passes a wrong clock on purpose. */
     static final List<Sparing> ALL = Stream.of(Judge.values())
             .flatMap(judge -> Stream.of(Ailment.values()).map(ailment -> new Sparing(judge, ailment)))
-            .filter(sparing -> !sparing.equals(new Sparing(Judge.STATUS_WAIT, Ailment.SLOW_CLOCK)))
             .toList();
 
     /** A disk or a link is known to be bad only once something has waited for it. */

@@ -43,7 +43,7 @@ public record Status(
             "nothing is backed up, since the store's folder belongs to a run of this cluster that had finalized its upgrade."
                     + " Unless this is a rehearsal, run `hushcount admin upgrade finalize`, and then `hushcount admin take-over-store`";
 
-    /** Whether all is in place, so that any one node may be stopped next, unless a clock is wrong. */
+    /** Whether all is in place, so that any one node may be stopped next. */
     public boolean settled() {
         return withheld == null
                 && !needsStoreTakeover()

@@ -41,7 +41,6 @@ import java.util.stream.Stream;
 /** Tells the operator what is wrong, and what to do about it. */
 public record Diagnosis(ControllerState state, NodeReports nodeReports) {
     private static final int MOST_PROBLEMS = 100;
-    private static final String IMPAIRED = "impaired";
     private static final String ABANDON = "`hushcount admin abandon-day`, which ends today's releases where they stand";
     private static final String ABANDON_LOST =
             "`hushcount admin abandon-day DAY`, with the last UTC day on which the lost cluster ran. Counting resumes at the midnight that ends it.";
@@ -465,7 +464,7 @@ public record Diagnosis(ControllerState state, NodeReports nodeReports) {
             problems.add(node + " has a nearly full disk");
         }
         nodeReports.impairments(node, state.view()).stream()
-                .filter(impairment -> stateWith(impairment).equals(Optional.of(IMPAIRED))
+                .filter(impairment -> (impairment == Impairment.STALLED_DISK || impairment == Impairment.BROKEN_LINK)
                         && !heard.get().diskFailed())
                 .forEach(impairment -> problems.add(node + " " + impairment.words));
         heard.get().clock().warning().ifPresent(warning -> problems.add(node + ": " + warning));
@@ -523,25 +522,23 @@ public record Diagnosis(ControllerState state, NodeReports nodeReports) {
             return "revoked";
         }
         return nodeReports.impairments(node, state.view()).stream()
-                .flatMap(impairment -> stateWith(impairment).stream())
+                .map(Diagnosis::stateWith)
                 .findFirst()
                 .orElse("up");
     }
 
-    /** A wrong clock is only listed as a problem, since the node does all its work by the others' time. */
-    private static Optional<String> stateWith(Impairment impairment) {
+    private static String stateWith(Impairment impairment) {
         return switch (impairment) {
-            case FAILED_DISK -> Optional.of("gone");
-            case FULL_DISK, FULL_MEMORY -> Optional.of("full");
+            case FAILED_DISK -> "gone";
+            case FULL_DISK, FULL_MEMORY -> "full";
             case MISSING_FILES,
                     CONTROLLER_COPY,
                     LEDGER_COPY,
                     COUNTER_COPY,
                     MISSING_DAYS,
                     ARRIVING_COPY,
-                    BEHIND_LEADER -> Optional.of("starting");
-            case STALLED_DISK, BROKEN_LINK -> Optional.of(IMPAIRED);
-            case WRONG_CLOCK -> Optional.empty();
+                    BEHIND_LEADER -> "starting";
+            case STALLED_DISK, BROKEN_LINK, WRONG_CLOCK -> "impaired";
         };
     }
 
