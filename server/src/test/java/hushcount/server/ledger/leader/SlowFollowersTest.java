@@ -2,6 +2,7 @@ package hushcount.server.ledger.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.fixtures.KnownBug;
 import hushcount.server.raft.FollowerLag;
 import hushcount.server.view.ManualClock;
 import java.util.Map;
@@ -63,6 +64,20 @@ class SlowFollowersTest {
             run(2, 0.5);
         }
         assertThat((loggedBytes - doneBytes) / (0.1 * OFFERED_A_SECOND)).isLessThan(5);
+    }
+
+    @Test
+    @KnownBug(
+            ids = {"H362", "H439"},
+            shownBy = "the seconds that a failover would wait")
+    void soDoesOneWhoseFitsAreHalfAMinuteApart() {
+        for (int fit = 0; fit < 20; fit++) {
+            run(29, 0);
+            run(1, 3);
+        }
+        assertThat((loggedBytes - doneBytes) / (0.1 * OFFERED_A_SECOND))
+                .as("the seconds that a failover would wait")
+                .isLessThan(10);
     }
 
     @Test

@@ -3,6 +3,7 @@ package hushcount.server.raft.gate;
 import static hushcount.server.raft.host.TestGroup.SMALL;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.fixtures.Eventually;
 import hushcount.fixtures.KnownBug;
 import hushcount.server.raft.host.Rig;
 import hushcount.server.raft.host.TestGroup;
@@ -57,6 +58,23 @@ class KnownLimitsTest {
             Files.move(group.disk("original"), group.disk("a"));
 
             assertHolds(group.startAll(), acknowledged);
+        }
+    }
+
+    @Test
+    @KnownBug(ids = "H37", shownBy = "a leader among the survivors")
+    void aMajorityGoesOnAfterAPowerCutThatOneNodeDoesNotSurvive() {
+        try (var group = new TestGroup(Rig.ratis(root), "a", "b", "c").startAll()) {
+            group.assertNothingLost();
+            group.stopAll();
+            group.start("a");
+            group.start("b");
+
+            assertThat(Eventually.holdsWithin(
+                            TestGroup.TUNING.longMending(),
+                            () -> group.currentLeader().isPresent()))
+                    .as("a leader among the survivors")
+                    .isTrue();
         }
     }
 
