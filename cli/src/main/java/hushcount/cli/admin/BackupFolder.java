@@ -22,6 +22,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Optional;
@@ -143,11 +144,12 @@ record BackupFolder(Path root, String name) implements BackupPlace {
                 .toList());
     }
 
-    /** The newest first. */
+    /** The newest first, since the days after the first are charged at its settings. */
     List<Path> controllerFiles() throws IOException {
         return names().filter(name -> name.matches("\\d.*")
                         && (name.endsWith(DayBackups.CONTROLLER_SUFFIX)
                                 || name.endsWith(ControllerFileKeeper.KEPT_SUFFIX)))
+                .sorted(Comparator.comparing(name -> name.endsWith(DayBackups.CONTROLLER_SUFFIX)))
                 .map(root::resolve)
                 .toList()
                 .reversed();

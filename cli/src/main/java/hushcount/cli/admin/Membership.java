@@ -46,9 +46,24 @@ final class Membership {
 
     void add(List<String> hosts, @Nullable String chosenId) throws IOException {
         askCluster();
+        if (chosenId != null
+                && hosts.size() == 1
+                && readmitsForgotten(Hosts.parse(chosenId, hosts.getFirst(), othersThan(chosenId)))) {
+            return;
+        }
         Joining done = join("add-node", hosts, chosenId);
         // Two nodes may share a machine, so once it is carried out, the same order means another node.
         done.forget(directory());
+    }
+
+    /** Such a node keeps the folder that it runs from. */
+    private boolean readmitsForgotten(NodeAddress node) {
+        boolean isForgotten = api.status().problems().contains(Status.forgettingOf(node));
+        if (isForgotten) {
+            api.admin(new AdminRequest.AddNode(node));
+            System.out.println(node.id() + " is a member again.");
+        }
+        return isForgotten;
     }
 
     /** Checks every host, and the authority's key, before it adds any. */

@@ -145,7 +145,7 @@ public record NodeReport(
      * @param current it matches the view's publication
      * @param lackedDays the retained closed days that it does not hold, apart from those that were given up
      * @param foundDays those that were given up, and of which it has checked a sound archive
-     * @param holdsGivenUpDay it has a day that was given up, checked or not, and knows of no damage to it
+     * @param holdsGivenUpDay it has a day that was given up, checked or not, and knows of no damage to it; or it may have a cut-off end to pass on
      * @param holdsRemnants it has a damaged file of a retained day, whose sound parts are still read
      * @param holdsUnknownDay it has a closed day of which the view has no release, as after a lost controller
      * @param lacksDisk the disk has no room for a file that it needs from another copy

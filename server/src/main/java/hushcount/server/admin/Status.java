@@ -3,6 +3,7 @@ package hushcount.server.admin;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import hushcount.server.identity.NodeAddress;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -67,6 +68,12 @@ public record Status(
     public static String refusalOf(String caller) {
         return caller
                 + " is refused: its release cannot work with the other nodes', and their logs say which to upgrade";
+    }
+
+    /** The problem of a running node that a rollback has taken off the roster. */
+    public static String forgettingOf(NodeAddress node) {
+        return "%s runs, but the controller has forgotten it, and it may hold the last copies of days: unless you have removed it, run `hushcount admin %s`"
+                .formatted(node.id(), Trouble.readmissionOf(node));
     }
 
     public Status withProblem(String problem) {

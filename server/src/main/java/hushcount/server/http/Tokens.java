@@ -93,7 +93,9 @@ final class Tokens {
 
     /** @param secret a token's own, an ID token, or an {@link OwnersProof} */
     private Optional<Bearer> find(View view, String secret) {
-        if (view.progress().holds(Progress.Hold.UNCLAIMED)
+        Progress progress = view.progress();
+        boolean mayLackTokens = progress.holds(Progress.Hold.UNCLAIMED) || progress.rolledBack() || progress.copied();
+        if (mayLackTokens
                 && secret.startsWith(OwnersProof.AS_TOKEN)
                 && OwnersProof.holds(secret.substring(OwnersProof.AS_TOKEN.length()), authority)) {
             return Optional.of(OWNER);

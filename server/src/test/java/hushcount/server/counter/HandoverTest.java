@@ -118,6 +118,23 @@ class HandoverTest {
                     () -> IntStream.range(0, CounterCluster.SHARDS)
                             .allMatch(shard -> DayOrigins.areEnoughReaching(leader, List.of("n1"), shard, cutOff)
                                     .join()));
+            Eventually.await(
+                    "no drain waits any more",
+                    () -> cluster.service("n3").report().stream().noneMatch(CounterCopy::holdsGivenUpDay));
+        }
+    }
+
+    @Test
+    void aNodeHoldsItsDrainUpUntilItHasPassedSuchAnEndOn() {
+        try (var cluster = new CounterCluster(root, 7, Parameters.DEFAULT, MIDNIGHT + 1435, "n1", "n3")) {
+            cluster.playThrough(MIDNIGHT + 1436);
+            Publication saved = cluster.current().progress().published();
+            cluster.playThrough(MIDNIGHT + 1437);
+            cluster.awaitWhole();
+            cluster.stop("n1");
+            cluster.cutBackTo(saved);
+            Eventually.await("n3 has closed the day", () -> has(cluster, "n3", DAY));
+            assertThat(cluster.service("n3").report()).allMatch(CounterCopy::holdsGivenUpDay);
         }
     }
 

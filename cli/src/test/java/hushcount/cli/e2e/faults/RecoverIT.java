@@ -268,6 +268,23 @@ class RecoverIT {
         return Cli.in(work).with("HUSHCOUNT_TOKEN", secret.strip());
     }
 
+    @Test
+    void soItDoesWhileFoldersThatWerePutBackAreHalted() throws IOException {
+        try (Drill drill = new Drill(work, 1, Drill.EXACT, START.minus(ofHours(5)))) {
+            drill.restartAll(node -> {
+                drill.saveFolder(node);
+                drill.putFolderBack(node);
+            });
+            drill.awaitWithheld("are copies");
+            assertThat(statusForOwnerOf(drill.cluster.directory(), drill)).isEqualTo(200);
+
+            drill.run("admin", "abandon-day").ok();
+            drill.awaitSettled();
+            drill.api(Role.OPERATOR).read("/v1/backups").require();
+            assertThat(statusForOwnerOf(drill.cluster.directory(), drill)).isEqualTo(401);
+        }
+    }
+
     private static int statusForOwnerOf(Path folder, Drill drill) throws IOException {
         String proof = OwnersProof.make(Certificates.readKey(folder.resolve("admin/ca.key")));
         return drill.cluster

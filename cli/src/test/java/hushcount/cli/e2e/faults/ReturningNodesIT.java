@@ -11,9 +11,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a recovery had to go on without is readable again once the nodes that hold it are back. */
 @Lengthy
@@ -23,8 +24,9 @@ class ReturningNodesIT {
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path work;
 
-    @Test
-    void nodesThatARollbackHasForgottenHandTheirDaysBack() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void nodesThatARollbackHasForgottenHandTheirDaysBack(boolean byHand) throws IOException {
         try (Drill drill = new Drill(work, 3, Drill.NOISY, MIDNIGHT.minus(ofMinutes(1)))) {
             drill.playMinute();
             drill.playMinute();
@@ -50,9 +52,15 @@ class ReturningNodesIT {
             drill.awaitStatus(
                     "the forgotten node", status -> status.problems().toString().contains("--id n4"));
 
+            if (byHand) {
+                assertThat(drill.run("admin", "add-node", added.address().authority(), "--id", "n4")
+                                .ok())
+                        .contains("a member again");
+            }
             assertThat(drill.run("admin", "recover", "--confirm", "add-node,abandon-day,give-up-days")
                             .ok())
-                    .containsSubsequence("the order add-node", "Counting resumes at 2026-03-07");
+                    .containsSubsequence(
+                            byHand ? "is withheld" : "the order add-node", "Counting resumes at 2026-03-07");
             drill.assertUnchanged(Instant.MIN, MIDNIGHT.minus(ofMinutes(1)));
         }
     }

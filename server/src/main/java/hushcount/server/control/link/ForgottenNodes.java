@@ -43,9 +43,7 @@ public final class ForgottenNodes {
     public Status addTo(Status status, Roster roster) {
         Status told = status;
         for (NodeAddress node : missingFrom(roster)) {
-            told = told.withProblem(
-                    "%s runs, but the controller has forgotten it, and it may hold the last copies of days: unless you have removed it, run `hushcount admin %s`"
-                            .formatted(node.id(), Trouble.readmissionOf(node)));
+            told = told.withProblem(Status.forgettingOf(node));
         }
         return told;
     }

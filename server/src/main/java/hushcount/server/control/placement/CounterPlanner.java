@@ -172,7 +172,9 @@ public record CounterPlanner(ControllerState state, NodeReports nodeReports, Nod
     private boolean mayHoldGivenUpDay(int counterShard, String node) {
         return nodeReports.up(node)
                 && state.schedule().days().stream()
-                        .anyMatch(day -> day.givenUpShards().contains(counterShard))
+                        .anyMatch(day -> day.givenUpShards().contains(counterShard)
+                                || (day.cutOff() != null
+                                        && state.policy().draining().contains(node)))
                 && nodeReports
                         .informedCounter(node, counterShard)
                         .map(CounterCopy::holdsGivenUpDay)

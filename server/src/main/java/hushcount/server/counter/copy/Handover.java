@@ -93,10 +93,16 @@ public final class Handover {
     /** For a shard that this node still holds. A day that is in memory is about to be archived. */
     public void passOnCutOffEnds(View view, ShardCopy copy) throws IOException {
         ShardStore store = copy.store();
-        for (Publication end : cutOffEnds(view, store.shard(), store.directory)) {
+        for (Publication end : view.schedule().cutOffEnds()) {
             int day = Minutes.day(end.minute());
-            if (copy.isPast(day) && store.live(day) == null) {
-                passOn(view, store.shard(), store.directory, end);
+            if (!copy.isPast(day) || store.live(day) != null) {
+                continue;
+            }
+            if (!cutOffEnds(view, store.shard(), store.directory).contains(end)
+                    || passOn(view, store.shard(), store.directory, end)) {
+                copy.settledEnds.add(end);
+            } else {
+                copy.settledEnds.remove(end);
             }
         }
     }

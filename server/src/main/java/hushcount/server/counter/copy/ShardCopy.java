@@ -22,6 +22,8 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,6 +50,10 @@ public final class ShardCopy {
     private final ShardStore store;
     private final KnownKeySource knownKeys;
     private final Faults faults = new Faults();
+
+    /** The cut-off ends that this copy has passed on, or does not reach. */
+    final Set<Publication> settledEnds = ConcurrentHashMap.newKeySet();
+
     private @Nullable Remedy ordered = Remedy.RELOAD;
     private @Nullable Start start;
     private long catchUpSteps;
@@ -193,9 +199,11 @@ public final class ShardCopy {
                 DayRuns.of(store.lackedDays(view)),
                 DayRuns.of(store.foundDays(view)),
                 view.schedule().days().stream()
-                        .filter(day -> day.givenUpShards().contains(store.shard()))
-                        .anyMatch(day ->
-                                day.number() >= view.schedule().firstRetainedDay() && !missing.contains(day.number())),
+                                .filter(day -> day.givenUpShards().contains(store.shard()))
+                                .anyMatch(day -> day.number() >= view.schedule().firstRetainedDay()
+                                        && !missing.contains(day.number()))
+                        || (trouble == null
+                                && !settledEnds.containsAll(view.schedule().cutOffEnds())),
                 missing.stream().anyMatch(store::isDamaged),
                 store.archivedDays().tailSet(view.schedule().firstRetainedDay()).stream()
                         .anyMatch(day -> view.newestOf(day).isEmpty()
