@@ -176,9 +176,7 @@ public final class GetCommand implements Callable<Integer> {
     private ObjectNode body(Api api, boolean series) throws IOException {
         Instant release = releaseOfKeys(api);
         Map<String, String> fields = Question.about(key).parameters();
-        if (file == null) {
-            Filters.requireKnown(api, fields.keySet(), groupBy, release);
-        }
+        Filters.requireKnown(api, fields.keySet(), groupBy, release);
         ObjectNode body = Json.MAPPER.createObjectNode();
         body.set(
                 "keys",

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import hushcount.cli.e2e.Cli;
 import hushcount.server.identity.Role;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -91,6 +92,19 @@ class TracksBesideRollupsIT {
                         .run("get", "artist=Ada", "country=DE", "--group-by=country")
                         .err())
                 .contains(refusal);
+    }
+
+    @Test
+    void soItIsBesideAFileOfKeysWhoseOwnColumnsStillGroup(@TempDir Path folder) throws IOException {
+        Path file = Files.writeString(folder.resolve("tracks.csv"), "track,country\nt1,SE\n");
+        Cli analyst = service.cli(Role.ANALYST);
+
+        assertThat(analyst.run("get", "--catalogue", file, "--key=track", "country=DE", "--group-by=country")
+                        .err())
+                .contains("nor the catalogue has \"country\"");
+        assertThat(analyst.run("get", "--catalogue", file, "region=US", "--group-by=country,region", "--format=csv")
+                        .ok())
+                .contains("SE,US,");
     }
 
     private Cli.Run export(String... words) {
