@@ -75,10 +75,7 @@ final class RandomReads {
         checkSums(List.of(key), get("/v1/series", key, series));
         checkSums(pair, post("/v1/counts", pair, List.of(), change));
         checkSums(pair, post("/v1/series", pair, List.of(), series));
-        // Beside a rollup of events, one of listeners gives movers its estimate, which is not exact.
-        boolean isMixed = truth.ofListeners().contains(key.keySet())
-                != truth.ofListeners().contains(pair.getLast().keySet());
-        checkMovers(isMixed ? List.of(key) : pair, period.last());
+        checkMovers(pair, period.last());
         checkTracksOf(key, change, period);
         if (truth.daysOf(Period.dayUpTo(period.last()))
                 .allMatch(day -> day.rollups().contains(Set.copyOf(fields)))) {

@@ -6,7 +6,6 @@ import hushcount.cli.e2e.labels.RandomCatalogue.Entry;
 import hushcount.server.read.release.Counted;
 import java.time.Instant;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -123,18 +122,13 @@ record Truth(
 
     /** Each key stands for its present tracks or for those that its rollup counted, and no play is in a sum twice. */
     Set<Long> figuresOf(List<Map<String, String>> keys, Period period, Counted unit) {
-        // Whoever names two rollups gets each one's own count.
-        boolean mayMix = !keys.getFirst().keySet().equals(keys.getLast().keySet())
-                && keys.stream().map(Map::keySet).allMatch(days.get(period.last.truncatedTo(DAYS)).rollups::contains)
-                && unit == Counted.EVENTS;
         Set<Long> figures = new HashSet<>();
         for (Way one : waysToRead(keys.getFirst(), period)) {
             for (Way other : keys.size() == 1 ? List.of(one) : waysToRead(keys.getLast(), period)) {
-                if ((one.unit == unit && other.unit == unit) || (mayMix && one.unit != other.unit)) {
-                    Map<Plays, Counted> union = new HashMap<>();
-                    List.of(one, other).forEach(way -> way.plays.forEach(some -> union.put(some, way.unit)));
-                    figures.add(union.entrySet().stream()
-                            .mapToLong(some -> some.getKey().in(some.getValue()))
+                if (one.unit == unit && other.unit == unit) {
+                    figures.add(Stream.concat(one.plays.stream(), other.plays.stream())
+                            .distinct()
+                            .mapToLong(some -> some.in(unit))
                             .sum());
                 }
             }

@@ -77,6 +77,16 @@ class UnitsIT {
     }
 
     @Test
+    void anArtistsListenersAreNotAddedToATracksPlays() {
+        var keys = List.of(Map.of("artist", "Ada"), Map.of("track", "t2"));
+
+        Api.Response answer =
+                service.api(Role.ANALYST).query("/v1/counts", Map.of("keys", keys, "minute", "2026-03-07"));
+
+        assertThat(answer.require().at("/sum/count").asLong()).isEqualTo(400);
+    }
+
+    @Test
     void artistsWhoHaveNoUnitInCommonAreRefused() {
         var keys = List.of(Map.of("artist", "Bo"), Map.of("artist", "Cy"));
 

@@ -14,7 +14,6 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -62,11 +61,8 @@ public final class KeyList {
     /** The keys that the request gives themselves, rather than by their details. */
     private final BitSet spelledOut = new BitSet();
 
-    /** The keys whose items stand for an artist, an album or the like. */
-    private final Set<Integer> indexesOfItems = new HashSet<>();
-
-    /** The rollups that count such a one whole. */
-    private final Set<Integer> indexesOfWholes = new HashSet<>();
+    /** Whether some key is an artist, an album or the like, read by its items or from a rollup. */
+    private boolean usesCatalogue;
 
     private boolean byItems;
     private long reserved;
@@ -122,10 +118,9 @@ public final class KeyList {
         return mixesUnits() || sharesItems();
     }
 
-    /** Whether items stand in for some key, and that would put one artist's events beside another's listeners. */
+    /** Whether one key's events would stand beside another's listeners. */
     private boolean mixesUnits() {
-        return indexesOfItems.stream()
-                .anyMatch(items -> indexesOfWholes.stream().anyMatch(whole -> unitOf(whole) != unitOf(items)));
+        return keyIndexes.values().stream().map(this::unitOf).distinct().count() > 1;
     }
 
     private Counted unitOf(int keyIndex) {
@@ -142,7 +137,7 @@ public final class KeyList {
 
     /** Keys that the catalogue has no part in are added as they are given. */
     private boolean mayOverlap() {
-        return !(indexesOfItems.isEmpty() && indexesOfWholes.isEmpty()) && keyIndexes.size() > 1;
+        return usesCatalogue && keyIndexes.size() > 1;
     }
 
     private Overlaps overlapsOn(Release day) {
@@ -157,7 +152,7 @@ public final class KeyList {
         byLabels.clear();
         positions.clear();
         spelledOut.clear();
-        indexesOfWholes.clear();
+        keyIndexes.clear();
         named = 0;
         room.reuse(reserved);
         reserved = 0;
@@ -272,11 +267,10 @@ public final class KeyList {
         reserve((long) BYTES_PER_MEMBERSHIP * own.size());
         KeyListBody.requireRoom(++named);
         int keyIndex = keyIndexes.computeIfAbsent(values.keySet(), release.keys()::keyIndex);
-        if (!wanted.isEmpty()) {
-            indexesOfItems.add(keyIndex);
-        } else if (!Collections.disjoint(values.keySet(), catalogue.columns())
+        if (!wanted.isEmpty()
+                || !Collections.disjoint(values.keySet(), catalogue.columns())
                 || Editions.giveDetailsTo(release.keys().specs().get(keyIndex))) {
-            indexesOfWholes.add(keyIndex);
+            usesCatalogue = true;
         }
         byte[] key = release.keys().encode(keyIndex, values);
         Integer earlier = positions.putIfAbsent(ByteBuffer.wrap(key), encoded.size());
