@@ -18,7 +18,7 @@ These are the misses of a key of four minutes, on 20 simulated days of a million
 | | 900 | 100%; 0% | 100%; 8% | 0.56; 33 |
 | Three spans | 200 | 100%; 3% | 1%; 0% | 0.36; 0.71 |
 
-With 900 events each in half an hour, the worst key still missed in 24%. With half the constant, the last minutes missed in most readings.
+With 900 events each in half an hour, the worst key still missed in 24%. Listeners who run out together make it worse: see [A573](A573.md). With half the constant, the last minutes missed in most readings.
 On steady days of 92 and 400 events the usual widths are unchanged. With 2,016, that of a key of one morning hour grew from 0.70 to 0.91.
 
 **Tests.** `EstimateErrorsTest.soTheyDoWhereAllPlayedWithinTwoHours`, which fails under version 3, and the test after it.

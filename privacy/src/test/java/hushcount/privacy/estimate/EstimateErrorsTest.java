@@ -411,6 +411,17 @@ class EstimateErrorsTest {
         assertMostlyShown(read(days, day -> totals(day.playedOnly(0, 24, 0.003), until)));
     }
 
+    @Test
+    @KnownBug(ids = "A573", shownBy = "outside the interval")
+    void soDoesAKeyOfASpansLastMinutesWhereAllRanOutTogether() {
+        Calibration fixed = Calibration.of(Parameters.DEFAULT.withCaps(Caps.DEFAULT.fixed()));
+        int paceThatLasts20Minutes = Caps.DEFAULT.points() * MINUTES / 20;
+        List<SimulatedDay> days = days(draw ->
+                SimulatedDay.ofAlikeListeners(Hours.between(704, 736), fixed, paceThatLasts20Minutes, 1e6, draw));
+
+        assertInside("its total", read(days, day -> totals(day.playedInMinutes(732, 736, 0.003), 736)));
+    }
+
     /** In the later draws, the activity explains half as many refusals again as there were before the fans came. */
     @ParameterizedTest
     @CsvSource({"0", "2900"})

@@ -27,6 +27,7 @@ public final class SimulatedDay {
     private static final int SAMPLE = 4000;
     private static final double KEY_SHARE = 0.001;
     private static final double ACTIVITY_SPREAD = 0.7;
+    private static final double SPREAD_OF_ALIKE = 0.1;
 
     private final long[] all = new long[MINUTES];
     private final long[] counted = new long[MINUTES];
@@ -73,14 +74,23 @@ public final class SimulatedDay {
             int bots,
             int loops,
             double hitShare) {
-        this(calibration, meanEvents, listeners, sample, draw, bots, loops, hitShare, Hours.between(0, MINUTES));
+        this(
+                calibration,
+                meanEvents,
+                listeners,
+                sample,
+                draw,
+                bots,
+                loops,
+                hitShare,
+                Hours.between(0, MINUTES),
+                ACTIVITY_SPREAD);
     }
 
     /** Nobody plays before the minute, as on a cluster's first day. */
     static SimulatedDay beginningAt(
             int firstPlayed, Calibration calibration, int meanEvents, double listeners, int draw) {
-        return new SimulatedDay(
-                calibration, meanEvents, listeners, SAMPLE, draw, 0, 0, 0, Hours.between(firstPlayed, MINUTES));
+        return playedBetween(firstPlayed, MINUTES, calibration, meanEvents, listeners, draw);
     }
 
     /** Listeners play only from the first of these minutes until the second. */
@@ -91,7 +101,14 @@ public final class SimulatedDay {
 
     static SimulatedDay playedIn(
             Hours hours, Calibration calibration, int meanEvents, double listeners, int draw, double hitShare) {
-        return new SimulatedDay(calibration, meanEvents, listeners, SAMPLE, draw, 0, 0, hitShare, hours);
+        return new SimulatedDay(
+                calibration, meanEvents, listeners, SAMPLE, draw, 0, 0, hitShare, hours, ACTIVITY_SPREAD);
+    }
+
+    /** All play at nearly the same pace, so they run out of points together. */
+    static SimulatedDay ofAlikeListeners(
+            Hours hours, Calibration calibration, int meanEvents, double listeners, int draw) {
+        return new SimulatedDay(calibration, meanEvents, listeners, SAMPLE, draw, 0, 0, 0, hours, SPREAD_OF_ALIKE);
     }
 
     /** Nobody plays from this minute on. */
@@ -108,15 +125,15 @@ public final class SimulatedDay {
             int bots,
             int loops,
             double hitShare,
-            Hours hours) {
+            Hours hours,
+            double spread) {
         this.calibration = calibration;
         SplittableRandom random = new SplittableRandom(1 + draw);
         Admission admission = new Admission(calibration);
         for (int listener = 0; listener < sample; listener++) {
             Arrays.fill(admission.capStates, 0);
             long hash = random.nextLong();
-            double gap =
-                    MINUTES / (meanEvents * Math.exp(ACTIVITY_SPREAD * (random.nextGaussian() - ACTIVITY_SPREAD / 2)));
+            double gap = MINUTES / (meanEvents * Math.exp(spread * (random.nextGaussian() - spread / 2)));
             PlayHistory hits = new PlayHistory();
             for (double time = hours.start + random.nextDouble(gap); time < hours.end; time += gap) {
                 int minute = (int) time;
