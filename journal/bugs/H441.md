@@ -8,4 +8,4 @@
 
 **Fix.** A search finds the border between present and former rows by halving. The present edition reads only its side, and an earlier one starts with the other. The verdict on a name is remembered, as that on its events was.
 
-**Test.** `KeyJudgeTest.norAreTheyReadOnceAllHaveChanged`.
+**Test.** `KeyJudgeTest.aLabelsTracksAreNotAllReadOnceAllHaveChanged`.

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -359,7 +360,7 @@ public final class Catalogue {
     private Matches matchesOf(Search search) {
         int hash = hash(search.value.getBytes(UTF_8));
         int start = firstAtLeast(search.index, hash);
-        int end = hash == Integer.MAX_VALUE ? places() : firstAtLeast(search.index, hash + 1);
+        int end = firstAbove(search.index, hash);
         IntUnaryOperator offsetAt = place -> (int) entry(search.index, place);
         int firstFormer = history == null ? end : firstWhere(place -> isFormer(offsetAt.applyAsInt(place)), start, end);
         return new Matches(
@@ -412,6 +413,14 @@ public final class Catalogue {
                 .toList();
     }
 
+    /** An item's rows that came after this edition, and have gone again. It ignores the scope. */
+    Stream<Row> passingRowsOf(String item) {
+        return placesOf(item)
+                .filter(place ->
+                        rangeAt(place).first() > editionNumber && rangeAt(place).last() < summary.earlierEditions())
+                .mapToObj(this::rowInPlace);
+    }
+
     /** The places of an item's rows in the items' index, whichever editions they are in. */
     IntStream placesOf(String item) {
         return find(0, item).filter(place -> rowInPlace(place).item.equals(item));
@@ -424,15 +433,35 @@ public final class Catalogue {
     /** A value to find in one of the indexes. */
     private record Search(int index, String value) {}
 
-    /** The columns are in the order of how few rows share a value. A name without an id is in the names' index only. */
+    /** By the detail that the fewest rows share. */
     private List<Search> searchesFor(Map<String, String> wanted) {
-        String rarest =
-                columns().stream().filter(wanted::containsKey).findFirst().orElseThrow();
         return columns().stream()
-                .filter(column -> column.equals(rarest) || column.equals(NAME_COLUMNS.get(rarest)))
-                .map(column ->
-                        new Search(1 + summary.indexed().indexOf(column), Objects.requireNonNull(wanted.get(rarest))))
+                .filter(wanted::containsKey)
+                .map(column -> searchesFor(column, Objects.requireNonNull(wanted.get(column))))
+                .min(Comparator.comparingLong(this::placesIn))
+                .orElseThrow();
+    }
+
+    /** A name without an id is in the names' index only. */
+    private List<Search> searchesFor(String wanted, String value) {
+        return columns().stream()
+                .filter(column -> column.equals(wanted) || column.equals(NAME_COLUMNS.get(wanted)))
+                .map(column -> new Search(1 + summary.indexed().indexOf(column), value))
                 .toList();
+    }
+
+    /** How many rows {@link #itemsWith} may have to go through. It reads none of them. */
+    public long rowsToSearchFor(Map<String, String> wanted) {
+        return columns().containsAll(wanted.keySet()) ? placesIn(searchesFor(wanted)) : 0;
+    }
+
+    private long placesIn(List<Search> searches) {
+        long places = 0;
+        for (Search search : searches) {
+            int hash = hash(search.value.getBytes(UTF_8));
+            places += firstAbove(search.index, hash) - firstAtLeast(search.index, hash);
+        }
+        return places;
     }
 
     /** The items that come out on a UTC day, with or without a time. */
@@ -534,6 +563,10 @@ public final class Catalogue {
             high = Math.min(places(), high + step);
         }
         return firstWhere(place -> hashAt(index, place) >= hash, low, high);
+    }
+
+    private int firstAbove(int index, int hash) {
+        return hash == Integer.MAX_VALUE ? places() : firstAtLeast(index, hash + 1);
     }
 
     /** For a test that holds from some place on. */

@@ -11,8 +11,8 @@ final class KeptEditions {
 
     /**
      * Those that days were counted with and, if there are any, two more kinds. One is the replaced edition, since the next day's
-     * plan may be frozen with it before the new one is stored. The other is the last edition of an item that was corrected and then
-     * withdrawn. Only that one still tells whose the item's counted events are, and when it comes out.
+     * plan may be frozen with it before the new one is stored. The other is the last edition of an item that was corrected, or of a
+     * record that was put off, and then withdrawn. Only that one still tells whose the counted events are, and when they come out.
      */
     static Set<String> of(Catalogue replaced, Set<String> countedWith) {
         if (countedWith.isEmpty()) {
@@ -28,11 +28,29 @@ final class KeptEditions {
         for (int place = 0; place < replaced.places(); place++) {
             int last = replaced.rangeAt(place).last();
             String id = editions.get(last).id();
-            if (!kept.contains(id) && endsWithCorrection(rangesOfItemAt(place, replaced), last, counted)) {
+            if (!kept.contains(id)
+                    && (endsWithCorrection(rangesOfItemAt(place, replaced), last, counted)
+                            || postponesCountedRow(place, replaced, counted))) {
                 kept.add(id);
             }
         }
         return kept;
+    }
+
+    /** Whether a row that no day was counted with has a later date than an earlier row of its item that one was. */
+    private static boolean postponesCountedRow(int place, Catalogue file, BitSet counted) {
+        History.Range range = file.rangeAt(place);
+        Catalogue.Row row = file.rowInPlace(place);
+        return !isCounted(range, counted)
+                && file.placesOf(row.item())
+                        .filter(other ->
+                                file.rangeAt(other).first() < range.first() && isCounted(file.rangeAt(other), counted))
+                        .mapToObj(other -> file.rowInPlace(other).get(Catalogue.RELEASED))
+                        .anyMatch(date -> date.compareTo(row.get(Catalogue.RELEASED)) < 0);
+    }
+
+    private static boolean isCounted(History.Range row, BitSet counted) {
+        return row.contains(counted.previousSetBit(row.last()));
     }
 
     private static List<History.Range> rangesOfItemAt(int place, Catalogue file) {
@@ -45,7 +63,7 @@ final class KeptEditions {
     private static boolean endsWithCorrection(List<History.Range> rows, int edition, BitSet counted) {
         int countedBefore = counted.previousSetBit(edition);
         return rows.stream().allMatch(row -> row.last() <= edition)
-                && rows.stream().anyMatch(row -> row.contains(counted.previousSetBit(row.last())))
+                && rows.stream().anyMatch(row -> isCounted(row, counted))
                 && rows.stream()
                         .filter(row -> row.last() >= countedBefore)
                         .anyMatch(row -> row.first() > countedBefore || row.last() < edition);

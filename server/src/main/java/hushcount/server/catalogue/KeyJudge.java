@@ -81,7 +81,8 @@ public final class KeyJudge {
 
     private boolean hasShownNames(Map<String, String> key, Map<String, String> details) {
         boolean hasShownRecord = !fromCatalogue
-                || edition.map(counted -> counted.rowsWith(key, details).anyMatch(row -> isStillShown(row, details)))
+                || edition.map(counted ->
+                                counted.rowsWith(key, details).anyMatch(row -> isStillShown(row, counted, details)))
                         .orElseGet(() -> seen.hasRowWith(key, details));
         return hasShownRecord && !isEmbargoed(key, details);
     }
@@ -142,13 +143,15 @@ public final class KeyJudge {
     /**
      * A record that was corrected or dropped keeps its own label and date, since its track's other records may be a rival's, or
      * those of a single that is out. The correction may have put the release off too, so the likeliest successors must be out.
+     * So must those that were dropped in their turn, or withdrawing a postponed album would bring back its first date.
      */
-    private boolean isStillShown(Row counted, Map<String, String> details) {
+    private boolean isStillShown(Row counted, Catalogue itsEdition, Map<String, String> details) {
         List<Row> latest = present.latestRowsOf(counted.item());
         List<Row> unchanged = having(details, latest);
         return unchanged.isEmpty()
                 ? scope.shows(counted, present.field())
                         && mostLike(counted, latest).allMatch(scope::isReleased)
+                        && itsEdition.passingRowsOf(counted.item()).allMatch(scope::isReleased)
                 : unchanged.stream().anyMatch(row -> scope.shows(row, present.field()));
     }
 

@@ -23,6 +23,8 @@ final class GroupMembers {
     private static final int MOST_ITEMS_OF_GROUP = 1000;
     /** A token may look up 12,000 keys a minute, and a dashboard asks for its ranking after every release. */
     private static final int MOST_ITEMS = 5000;
+    /** A group's few items may lie among all of a large label's rows. */
+    private static final int MOST_SEARCHED_ROWS = 500_000;
 
     private final Editions editions;
     private final Catalogue catalogue;
@@ -31,7 +33,11 @@ final class GroupMembers {
     private final DayKeys shown;
     private final List<String> fields;
     private final List<Release> days;
+    /** A label has the same items in every region. */
+    private final Map<Map<String, String>, List<String>> itemsByDetails = new HashMap<>();
+
     private int itemsLeft = MOST_ITEMS;
+    private long rowsLeft = MOST_SEARCHED_ROWS;
 
     GroupMembers(Editions editions, Stop stop, KeyFilter filter, List<String> groupBy) {
         this.editions = editions;
@@ -75,8 +81,26 @@ final class GroupMembers {
         if (itemsLeft <= 0 || details.isEmpty() || details.containsValue("")) {
             return Optional.empty();
         }
-        List<String> items =
-                catalogue.itemsWith(details).limit(MOST_ITEMS_OF_GROUP + 1).toList();
+        return itemsWith(details).flatMap(items -> keysOf(items, key));
+    }
+
+    /** Empty if the search would be too long. */
+    private Optional<List<String>> itemsWith(Map<String, String> details) {
+        if (!itemsByDetails.containsKey(details)) {
+            long rows = catalogue.rowsToSearchFor(details);
+            if (rows > rowsLeft) {
+                return Optional.empty();
+            }
+            List<String> items =
+                    catalogue.itemsWith(details).limit(MOST_ITEMS_OF_GROUP + 1).toList();
+            // The search for too large a group stops early, and the items run out after a few of those.
+            rowsLeft -= items.size() > MOST_ITEMS_OF_GROUP ? 0 : rows;
+            itemsByDetails.put(details, items);
+        }
+        return Optional.ofNullable(itemsByDetails.get(details));
+    }
+
+    private Optional<List<byte[]>> keysOf(List<String> items, Map<String, String> key) {
         itemsLeft -= items.size();
         if (itemsLeft < 0 || items.size() > MOST_ITEMS_OF_GROUP) {
             return Optional.empty();

@@ -125,6 +125,27 @@ class HistoryTest {
         assertThat(store(others, restored, Set.of(restored.id())).places()).isOne();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"Secret", "Renamed"})
+    void anAlbumThatWasPutOffStaysHiddenOnceOnlyItsSingleIsLeft(String laterName) throws IOException {
+        List<String> single = List.of("t0", "", "Cy", "Single", "", "2026-02-01");
+        Catalogue present =
+                store(List.of(single, List.of("t0", "", "Cy", "Secret", "", "2026-03-07")), Catalogue.EMPTY, Set.of());
+        String counted = present.id();
+        present =
+                store(List.of(single, List.of("t0", "", "Cy", laterName, "", "2026-04-10")), present, Set.of(counted));
+        Map<String, String> album = Map.of("album", "Secret");
+
+        for (int upload = 0; upload < 3; upload++) {
+            present = store(List.of(single, List.of("other" + upload)), present, Set.of(counted));
+
+            KeyJudge inMarch = new KeyJudge(present.within(new Scope(Map.of(), "2026-03-08T00:00Z")), counted);
+            KeyJudge inMay = new KeyJudge(present.within(new Scope(Map.of(), "2026-05-01T00:00Z")), counted);
+            assertThat(inMarch.showsNames(album)).isFalse();
+            assertThat(inMay.showsNames(album)).isTrue();
+        }
+    }
+
     @Test
     void aWithdrawalWithoutACorrectionKeepsNoEdition() throws IOException {
         Catalogue counted = store(List.of(List.of("t0")), Catalogue.EMPTY, Set.of());

@@ -33,6 +33,10 @@ class KeyJudgeTest {
             }
             writer.finish(replaced, Set.of(replaced.id()));
         }
+        return open(name);
+    }
+
+    private Catalogue open(String name) throws IOException {
         CheckedFile content = CheckedFile.open(folder.resolve(name), () -> {});
         return Catalogue.read(content.id(), content);
     }
@@ -55,9 +59,26 @@ class KeyJudgeTest {
                 .isInstanceOf(CheckedFile.UnreadableException.class);
     }
 
+    @Test
+    void aSearchGoesByTheDetailThatFewestRowsShare() throws IOException {
+        try (CatalogueWriter writer = new CatalogueWriter(folder.resolve("only"), "track")) {
+            for (int track = 0; track < TRACKS; track++) {
+                writer.add(List.of("t" + track, "Title", "Bo", "Noon", "Rival", track == 0 ? "2026" : "2020"));
+            }
+            writer.finish(Catalogue.EMPTY, Set.of());
+        }
+        Catalogue catalogue = open("only");
+        damage("only", 200_000);
+        Map<String, String> fresh = Map.of("label", "Rival", "released", "2026");
+
+        assertThat(catalogue.itemsWith(fresh)).containsExactly("t0");
+        assertThat(catalogue.rowsToSearchFor(fresh)).isOne();
+        assertThat(catalogue.rowsToSearchFor(Map.of("label", "Rival"))).isEqualTo(TRACKS);
+    }
+
     @ParameterizedTest
     @CsvSource({"Title, Other, " + AMONG_FORMER_ROWS, "Other, Rival, " + AMONG_PRESENT_ROWS})
-    void norAreTheyReadOnceAllHaveChanged(String title, String label, int damaged) throws IOException {
+    void aLabelsTracksAreNotAllReadOnceAllHaveChanged(String title, String label, int damaged) throws IOException {
         Catalogue counted = store("counted", "Title", "Rival", Catalogue.EMPTY);
         Catalogue present = store("present", title, label, counted);
         damage("present", damaged);
