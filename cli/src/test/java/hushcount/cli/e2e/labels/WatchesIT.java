@@ -21,11 +21,14 @@ import org.junit.jupiter.api.io.TempDir;
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class WatchesIT {
     private static final String WATCHED = "first_plays_since=release&";
+    private static final String BOTH_DAYS = "counts?since=2026-03-06&" + WATCHED;
     private static final String IN_TIME = """
             track,album,released
             twice,Plain,2026-03-06T05:00Z
             twice,Deluxe,2026-03-07T05:00Z
             night,Night,2026-03-06T23:00Z
+            again,Eve,2026-03-06T23:00Z
+            again,Morning,2026-03-07T05:00Z
             """;
 
     private LabelService service;
@@ -45,7 +48,7 @@ class WatchesIT {
             service.api(Role.INGEST).query("/v1/events", List.of(ofOneFan)).require();
         }
         service.advanceTo("07T05:10");
-        service.play(50, "twice");
+        service.play(50, "twice", "again");
         service.advanceTo("07T08:00");
     }
 
@@ -56,12 +59,34 @@ class WatchesIT {
 
     @Test
     void aPeriodHasEachDaysWatchOfATrack() {
-        for (String subject : List.of("album=Plain", "track=twice")) {
-            assertThat(service.read("change", "series?from=2026-03-06&per=1d&" + WATCHED + subject))
-                    .containsExactly("500", "50");
-            assertThat(service.read("change", "counts?since=2026-03-06&" + WATCHED + subject))
-                    .containsExactly("550");
-        }
+        assertThat(service.read("change", "series?from=2026-03-06&per=1d&" + WATCHED + "track=twice"))
+                .containsExactly("500", "50");
+        assertThat(service.read("change", BOTH_DAYS + "track=twice")).containsExactly("550");
+    }
+
+    @Test
+    void anAlbumHasOnlyItsOwnWatch() {
+        assertThat(service.read("change", BOTH_DAYS + "album=Plain")).containsExactly("500");
+        assertThat(service.read("change", BOTH_DAYS + "album=Deluxe")).containsExactly("50");
+    }
+
+    @Test
+    void soHasItsGroup() {
+        Map<String, Object> byAlbum = Map.of(
+                "keys", List.of(Map.of("track", "twice", "first_plays_since", "release")),
+                "group_by", List.of("album"),
+                "since", "2026-03-06");
+
+        assertThat(LabelService.column("change", service.api(Role.ANALYST).query("/v1/counts", byAlbum)))
+                .containsExactly("500", "50");
+        assertThat(service.read(
+                        "album", "top?minute=2026-03-06T08:00:00Z&" + WATCHED + "group_by=album,first_plays_since"))
+                .containsExactly("Plain");
+    }
+
+    @Test
+    void aWatchFromTheNightBeforeHidesNoLaterOne() {
+        assertThat(service.read("change", BOTH_DAYS + "track=again")).containsExactly("50");
     }
 
     @Test

@@ -5,7 +5,6 @@ import hushcount.privacy.WatchList;
 import hushcount.server.catalogue.Catalogue;
 import hushcount.server.catalogue.Catalogue.Row;
 import hushcount.server.read.release.Release;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -30,8 +29,9 @@ public final class Watches {
     }
 
     /**
-     * The times of a track's watches that have begun, as far as the reader may know of them. Those of the records with some details,
-     * such as an album's name, come first, and otherwise the earliest.
+     * The times of a track's watches that have begun, as far as the reader may know of them, from the earliest on.
+     *
+     * @param details such as an album's name, which the watches' records must have
      */
     public Stream<String> timesOf(String track, Map<String, String> details) {
         Catalogue known = edition.orElse(Catalogue.EMPTY);
@@ -39,8 +39,19 @@ public final class Watches {
         return known.rowsOf(track).stream()
                 .filter(this::hasBegun)
                 .filter(row -> shown.contains(row) || hasTime(present.rowsOf(track).stream(), row.timeOfRelease()))
-                .sorted(Comparator.comparing((Row row) -> !row.has(details)).thenComparing(Row::timeOfRelease))
-                .map(Row::timeOfRelease);
+                .filter(row -> row.has(details) || hasGained(row, details, known))
+                .map(Row::timeOfRelease)
+                .sorted();
+    }
+
+    /** A corrected record is known by its time. If that has changed too, it may be any record that the day did not have. */
+    private boolean hasGained(Row watched, Map<String, String> details, Catalogue known) {
+        List<Row> successors = present.rowsOf(watched.item()).stream()
+                .filter(row -> row.timeOfRelease().equals(watched.timeOfRelease()))
+                .toList();
+        return successors.isEmpty()
+                ? known.rowsOf(watched.item()).stream().noneMatch(row -> row.has(details))
+                : successors.stream().anyMatch(row -> row.has(details));
     }
 
     private boolean hasBegun(Row row) {

@@ -16,6 +16,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Fills in the parts of a rollup's key that the catalogue knows, so that analysts need not: the id that goes with a name, and a
@@ -195,7 +197,7 @@ public final class KeyCompletion {
                 key.get(last.keyFields().get(last.keys().keyIndex(key.keySet())).getFirst()));
         return everyDay.stream()
                 .filter(day -> day.keys().has(key.keySet()))
-                .flatMap(day -> timeWatchedOn(day, watchList, track, details, timeIn(given)).stream())
+                .flatMap(day -> timesWatchedOn(day, watchList, track, details, timeIn(given)))
                 .distinct()
                 .sorted()
                 .map(time -> {
@@ -206,18 +208,23 @@ public final class KeyCompletion {
                 .toList();
     }
 
-    private Optional<String> timeWatchedOn(
+    /** The earliest that began on the day, and the earliest that went on from the day before. */
+    private Stream<String> timesWatchedOn(
             Release day, KeySpec watchList, String track, Map<String, String> details, Optional<String> wanted) {
         if (editions.isGone(watchList, day)) {
-            return Optional.of(wanted.orElseThrow(() -> catalogueGone(
+            return Stream.of(wanted.orElseThrow(() -> catalogueGone(
                     day,
                     "Give the time of release in place of \"release\"; top %s=release shows the times."
                             .formatted(WatchList.FIELD))));
         }
-        return editions.watchesOn(day)
+        return editions
+                .watchesOn(day)
                 .timesOf(track, details)
                 .filter(time -> wanted.orElse(time).equals(time))
-                .findFirst();
+                .collect(Collectors.groupingBy(time -> time.startsWith(dateOf(day))))
+                .values()
+                .stream()
+                .map(List::getFirst);
     }
 
     private static Refusal catalogueGone(Release day, String advice) {

@@ -1,5 +1,6 @@
 package hushcount.server.read.keys;
 
+import hushcount.privacy.WatchList;
 import hushcount.server.admin.Refusal;
 import hushcount.server.catalogue.Catalogue;
 import hushcount.server.read.edition.Editions;
@@ -15,6 +16,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -240,17 +242,36 @@ public final class KeyList {
                 .removeIf(name -> groupBy.contains(name)
                         && !fields.contains(name)
                         && (!noLabels.contains(name) || catalogue.columns().contains(name)));
-        // An album's earlier single is not watched with it, and is left out of its sum.
-        List<Map<String, String>> wholes = completion.withTimes(values, wanted);
-        if (wholes.isEmpty()) {
-            KeyListBody.requireRoom(++unwatched);
+        List<List<String>> labels = labelsOf(given, fields, wanted);
+        if (values.containsKey(WatchList.FIELD)) {
+            addWatches(values, labels, wanted, given.keySet());
+        } else {
+            addWhole(values, labels, wanted);
         }
-        wholes.forEach(whole -> addWhole(given, whole, fields, wanted));
     }
 
-    /** @param values the key's fields, without the labels that {@code given} has too */
-    private void addWhole(
-            Map<String, String> given, Map<String, String> values, Set<String> fields, Map<String, String> wanted) {
+    /** Each of a track's groups gets the watches that a look-up of that group would. */
+    private void addWatches(
+            Map<String, String> values, List<List<String>> labels, Map<String, String> wanted, Set<String> givenNames) {
+        Map<Map<String, String>, List<List<String>>> labelsByWatch = new LinkedHashMap<>();
+        for (List<String> group : labels) {
+            Map<String, String> ofGroup = new HashMap<>(wanted);
+            groupBy.stream()
+                    .filter(name -> !givenNames.contains(name))
+                    .forEach(name -> ofGroup.put(name, group.get(groupBy.indexOf(name))));
+            for (Map<String, String> watch : completion.withTimes(values, ofGroup)) {
+                labelsByWatch.computeIfAbsent(watch, _ -> new ArrayList<>()).add(group);
+            }
+        }
+        // An album's earlier single is not watched with it, and is left out of its sum.
+        if (labelsByWatch.isEmpty()) {
+            KeyListBody.requireRoom(++unwatched);
+        }
+        labelsByWatch.forEach((watch, own) -> addWhole(watch, own, wanted));
+    }
+
+    /** Those of each group that a key counts in. */
+    private List<List<String>> labelsOf(Map<String, String> given, Set<String> fields, Map<String, String> wanted) {
         for (String name : groupBy) {
             if (catalogue.describes(name, fields)
                     && details.joins(given.getOrDefault(catalogue.field(), ""), name, given.getOrDefault(name, ""))) {
@@ -261,9 +282,12 @@ public final class KeyList {
                 throw new Refusal(400, "The key lacks \"" + name + "\", which group_by names.");
             }
         }
-        List<Group> own = List.copyOf(details.groupsOf(given, wanted, groupBy).stream()
-                .map(this::groupOf)
-                .toList());
+        return details.groupsOf(given, wanted, groupBy);
+    }
+
+    /** @param values the key's fields, without its labels */
+    private void addWhole(Map<String, String> values, List<List<String>> labels, Map<String, String> wanted) {
+        List<Group> own = List.copyOf(labels.stream().map(this::groupOf).toList());
         reserve((long) BYTES_PER_MEMBERSHIP * own.size());
         KeyListBody.requireRoom(++named);
         int keyIndex = keyIndexes.computeIfAbsent(values.keySet(), release.keys()::keyIndex);

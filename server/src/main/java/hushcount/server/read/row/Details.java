@@ -1,6 +1,7 @@
 package hushcount.server.read.row;
 
 import hushcount.formats.output.Column;
+import hushcount.privacy.WatchList;
 import hushcount.server.catalogue.Catalogue;
 import java.util.Arrays;
 import java.util.List;
@@ -62,7 +63,7 @@ public record Details(Catalogue catalogue) {
 
     /**
      * The groups that a key counts in: one for each of its item's artists, say. What the catalogue does not tell is empty
-     * text.
+     * text. A watch goes by the records that have its time, if any still do.
      *
      * @param own the key's fields and labels, which have every name that is not one of the catalogue's columns
      * @param wanted details that the item's rows must have
@@ -74,8 +75,12 @@ public record Details(Catalogue catalogue) {
             return List.of(
                     names.stream().map(name -> own.getOrDefault(name, "")).toList());
         }
+        String time = own.get(WatchList.FIELD);
+        boolean goesByTime = time != null
+                && rows.stream().anyMatch(row -> row.timeOfRelease().equals(time));
         return rows.stream()
-                .filter(row -> row.has(wanted))
+                .filter(row ->
+                        row.has(wanted) && (!goesByTime || row.timeOfRelease().equals(time)))
                 .map(row -> names.stream()
                         .map(name -> own.containsKey(name) ? own.get(name) : row.get(name))
                         .toList())
