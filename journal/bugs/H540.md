@@ -8,6 +8,8 @@
 
 **Fix.** A node takes the blame only if none of the peers that answer reaches it, or if it misses a node that one of them reaches. A peer that is cut off, or that misses a node which has just answered, no longer counts as sound.
 
-**Cost.** If every node has a broken link, all may stay ready, as with full disks. Three one-way cuts in a ring still make all three nodes unready, by reading.
+**Cost.** If every node has a broken link, all may stay ready, as with full disks.
+
+**Still open.** Three one-way cuts in a ring make all three nodes unready: the only peer that answers each one cannot call it, and seems sound.
 
 **Tests.** `SoundnessTest`.

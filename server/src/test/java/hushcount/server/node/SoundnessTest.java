@@ -2,6 +2,7 @@ package hushcount.server.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.fixtures.KnownBug;
 import hushcount.formats.Json;
 import hushcount.server.admin.NodeReport;
 import hushcount.server.control.PaperCluster;
@@ -62,6 +63,15 @@ class SoundnessTest {
         PaperCluster cluster = new PaperCluster(3, 0);
         cluster.fullDisks.addAll(List.of("n1", "n2"));
         assertThat(unready(cluster, (from, _) -> from.equals("n3"))).containsExactly("n3");
+    }
+
+    @Test
+    @KnownBug(ids = "H540", shownBy = "the unready nodes of a ring")
+    void someNodeStaysReadyInARingOfOneWayCuts() {
+        Map<String, String> ring = Map.of("n1", "n2", "n2", "n3", "n3", "n1");
+        assertThat(unready(new PaperCluster(3, 0), (from, to) -> to.equals(ring.get(from))))
+                .as("the unready nodes of a ring")
+                .hasSizeLessThan(3);
     }
 
     private static BiPredicate<String, String> apart(String... nodes) {
