@@ -25,6 +25,8 @@ import java.security.SecureRandom;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -132,6 +134,9 @@ public final class PlanCommand implements Callable<Integer> {
 
     private long invalid;
 
+    /** Only tests replace it: whoever knows a seed can take the noise off. */
+    Supplier<RandomGenerator> tableNoise = SecureRandom::new;
+
     @Override
     public Integer call() throws IOException {
         Settings settings = config == null ? Settings.DEFAULT : CreationOptions.readSettings(config);
@@ -184,7 +189,7 @@ public final class PlanCommand implements Callable<Integer> {
             audience = read(given, sample);
             options.catalogueWarning().ifPresent(Progress::note);
             if (writesRealTables) {
-                tables = new PrivateTables(sample, allListeners(), given, options.tablesIn(given), new SecureRandom());
+                tables = new PrivateTables(sample, allListeners(), given, options.tablesIn(given), tableNoise.get());
             }
         }
         Proposal proposal = options.measureOnly

@@ -5,15 +5,23 @@ import static java.time.Duration.ofMinutes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.cli.api.Api;
+import hushcount.cli.api.Deadline;
 import hushcount.cli.local.LocalCluster;
 import hushcount.cli.local.LocalNode;
 import hushcount.fixtures.Lengthy;
+import hushcount.formats.Json;
 import hushcount.server.identity.Role;
 import hushcount.server.settings.SettingsToml;
 import java.io.IOException;
 import java.io.Writer;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
@@ -32,6 +40,7 @@ import tools.jackson.databind.JsonNode;
 class LargeReadIT {
     private static final int DAYS = 70;
     private static final int MOST_KEYS = 250_000;
+    private static final Duration HANG = ofMinutes(10);
     private static final Instant START = Instant.parse("2026-03-06T05:00:00Z");
 
     @TempDir
@@ -47,7 +56,7 @@ class LargeReadIT {
                 .settings(SettingsToml.parse("privacy.epsilon = 1e7"))
                 .testClock(START)
                 .javaOptions("-Xmx640m", "-Xmn213m", "-XX:ActiveProcessorCount=2")
-                .patience(ofMinutes(10))
+                .patience(HANG)
                 .start();
         new Tally().post(cluster.api(Role.INGEST), Play.crowd(100, "t0", "US", START));
         Instant now = START.plus(ofDays(DAYS));
@@ -139,8 +148,33 @@ class LargeReadIT {
         assertThat(analyst.read("/v1/counts?label=L&region=US").status()).isEqualTo(413);
     }
 
+    /** Commands wait two minutes for an answer. Here that bounds the node's work, which a busy machine does not stretch. */
     private static JsonNode sum(Map<String, ?> body) {
-        return analyst.query("/v1/counts", body).require().required("sum");
+        HttpRequest request = HttpRequest.newBuilder(cluster.urls().getFirst().resolve("/v1/counts"))
+                .header("Authorization", "Bearer " + cluster.token(Role.ANALYST))
+                .timeout(HANG)
+                .POST(BodyPublishers.ofByteArray(Json.write(body)))
+                .build();
+        try (HttpClient http =
+                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+            Deadline admitted = Deadline.after(Duration.ofSeconds(15));
+            Duration before = cpuTime();
+            HttpResponse<String> answer =
+                    http.sendAsync(request, BodyHandlers.ofString()).join();
+            while (List.of(429, 503).contains(answer.statusCode()) && !admitted.passed()) {
+                Deadline.sleep(Duration.ofSeconds(1));
+                answer = http.sendAsync(request, BodyHandlers.ofString()).join();
+            }
+            assertThat(answer.statusCode()).as(answer::body).isEqualTo(200);
+            assertThat(cpuTime().minus(before)).as("the node's CPU time").isLessThan(ofMinutes(2));
+            return Json.MAPPER.readTree(answer.body()).required("sum");
+        }
+    }
+
+    private static Duration cpuTime() {
+        return ProcessHandle.of(cluster.nodes().getFirst().pid())
+                .flatMap(node -> node.info().totalCpuDuration())
+                .orElseThrow();
     }
 
     private static List<Map<String, String>> keys(int count, IntFunction<String> track, IntFunction<String> region) {

@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
@@ -54,6 +55,7 @@ class AskTest {
                 rollups = [{ key = ["artist"], from_catalogue = true, publish = "daily", share = 0.1, points = 32, per_key = 4 }]
                 """);
         PlanCommand command = new PlanCommand();
+        command.tableNoise = () -> new Random(1);
         new CommandLine(command)
                 .parseArgs(Stream.concat(
                                 Stream.of(

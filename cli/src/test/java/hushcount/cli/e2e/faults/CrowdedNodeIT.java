@@ -30,6 +30,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -121,11 +122,11 @@ class CrowdedNodeIT {
                     CompletableFuture<String> first = new CompletableFuture<>();
                     List<String> lines = new ArrayList<>();
                     taken.add(lines);
-                    readers.execute(() -> analyst.lines(path, line -> {
+                    readers.execute(() -> analyst.lines(path, withoutHeartbeats(line -> {
                         lines.add(line);
                         first.complete(line);
                         mayRead.join();
-                    }));
+                    })));
                     assertThat(first.completeOnTimeout("", 20, TimeUnit.SECONDS).join())
                             .as("the prompt reader's first line")
                             .isNotBlank();
@@ -135,7 +136,7 @@ class CrowdedNodeIT {
             }
         }
         List<String> whole = new ArrayList<>();
-        analyst.lines(path, whole::add);
+        analyst.lines(path, withoutHeartbeats(whole::add));
         assertThat(whole).hasSize(keys + 1);
         assertThat(taken.stream().map(whole::equals))
                 .as("whether each slow reader got every row once")
@@ -158,6 +159,14 @@ class CrowdedNodeIT {
         assertThat(Drill.hasLogged(node, "is damaged"))
                 .as("a whole day taken for damaged")
                 .isFalse();
+    }
+
+    private static Consumer<String> withoutHeartbeats(Consumer<String> reader) {
+        return line -> {
+            if (!line.isBlank()) {
+                reader.accept(line);
+            }
+        };
     }
 
     private static void write(SocketChannel stranger, String text) {

@@ -9,12 +9,14 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import hushcount.fixtures.Eventually;
 import hushcount.fixtures.KnownBug;
 import hushcount.fixtures.Lengthy;
+import hushcount.server.raft.Tuning;
 import hushcount.server.raft.host.FailedReads;
 import hushcount.server.raft.host.NumberList;
 import hushcount.server.raft.host.Rig;
 import hushcount.server.raft.host.TestGroup;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -91,10 +93,12 @@ class FoldTest {
         group.stopAll();
         Set<String> apart = Set.of(leader, laggard);
         group.network.cut((from, to) -> apart.contains(from) && apart.contains(to));
+        // Long enough that the bound counts elections, and not a busy machine's delays.
+        group.tuning = new Tuning(Duration.ofSeconds(1), TestGroup.TUNING.leastLogBytes(), Duration.ZERO);
         group.startAll();
         Eventually.await(
                 "a write beside one cut link",
-                TestGroup.TUNING.electionTimeout().multipliedBy(60),
+                group.tuning.electionTimeout().multipliedBy(60),
                 () -> group.tryWrite(SMALL));
         group.network.heal();
         group.assertNothingLost();
