@@ -34,6 +34,12 @@ final class VerdictJudge {
     /** Of the events that fit large caps, the share that short fingerprints may refuse. */
     private static final double FINGERPRINT_LOSS = 0.0003;
 
+    /** How often a run that loses just that share may fail by the secret's luck. */
+    private static final double FALSE_ALARMS = 1e-6;
+
+    /** The same for one listener, of whom a run has many. */
+    private static final double FALSE_ALARMS_A_LISTENER = 1e-9;
+
     private record Account(int day, int kind) {}
 
     @SuppressWarnings("ArrayRecordComponent") // Never compared.
@@ -84,6 +90,7 @@ final class VerdictJudge {
         }
         fates.stream().filter(this::isInDoubt).forEach(this::allowFor);
         expectAcknowledged();
+        int lostByOthers = lostToFingerprints;
         for (Fate fate : fates) {
             if (fate.attempts().stream().allMatch(attempt -> attempt.status() == Status.RETRY)) {
                 findings.add(RECOVERY, "never got a verdict: " + fate);
@@ -103,10 +110,18 @@ final class VerdictJudge {
                 findings.add(REFUSALS_ARE_JUSTIFIED, "refused without cause: " + fate);
             }
         }
-        fingerprintedEvents += perhapsSpent.entrySet().stream()
+        int events = perhapsSpent.entrySet().stream()
                 .filter(account -> account.getKey().kind() == 0)
                 .mapToInt(account -> account.getValue().fingerprintedEvents())
                 .sum();
+        fingerprintedEvents += events;
+        int lost = lostToFingerprints - lostByOthers;
+        if (lost > mostLostToAPair() * mostPairs(events, FALSE_ALARMS_A_LISTENER)) {
+            findings.add(
+                    REFUSALS_ARE_JUSTIFIED,
+                    "%d of %d events that had room were refused to the listener of %s"
+                            .formatted(lost, events, fates.getFirst()));
+        }
     }
 
     /** Tells whether short fingerprints may have refused an event that had room. It then takes that room, so no other is lost for it. */
@@ -124,15 +139,36 @@ final class VerdictJudge {
 
     /** After the last listener. Beyond the documented share, it allows only for chance: a pair of keys that is taken for one loses several events at once. */
     Judge.FingerprintLoss judgeFingerprints() {
-        int eventsOfAPair = rules.kinds().getFirst().perKey();
-        double pairs = FINGERPRINT_LOSS * fingerprintedEvents / eventsOfAPair;
-        if (lostToFingerprints > eventsOfAPair * Math.max(1, pairs + 3 * Math.sqrt(pairs))) {
+        if (lostToFingerprints > perKey() * mostPairs(fingerprintedEvents, FALSE_ALARMS)) {
             findings.add(
                     REFUSALS_ARE_JUSTIFIED,
                     "%d of heavy listeners' %d events that had room were refused"
                             .formatted(lostToFingerprints, fingerprintedEvents));
         }
         return new Judge.FingerprintLoss(lostToFingerprints, fingerprintedEvents);
+    }
+
+    /** How many pairs of keys may be taken for one: a Poisson count is higher with at most that chance. */
+    private long mostPairs(int events, double chance) {
+        double mean = FINGERPRINT_LOSS * events / perKey();
+        double logTerm = -mean;
+        double tail = -Math.expm1(logTerm);
+        long pairs = 0;
+        while (tail > chance) {
+            pairs++;
+            logTerm += Math.log(mean / pairs);
+            tail -= Math.exp(logTerm);
+        }
+        return pairs;
+    }
+
+    /** One key's events, or as many as the points that the two are overcharged would have paid for. */
+    private int mostLostToAPair() {
+        return Math.max(perKey(), perKey() * perKey() / 2);
+    }
+
+    private int perKey() {
+        return rules.kinds().getFirst().perKey();
     }
 
     /** How many resends with another payload came back as duplicates. */

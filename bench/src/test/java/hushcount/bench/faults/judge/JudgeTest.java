@@ -373,15 +373,17 @@ class JudgeTest {
 
     @ParameterizedTest
     @CsvSource({
-        "false, 1, 2, true",
-        "false, 1, 3, false",
-        "true, 1, 2, true",
-        "true, 1, 3, false",
-        "false, 500, 30, true",
-        "false, 500, 60, false"
+        "false, 1, 1, 6, true",
+        "false, 1, 1, 7, false",
+        "true, 1, 1, 6, true",
+        "true, 1, 1, 7, false",
+        "false, 500, 500, 74, true",
+        "false, 500, 500, 75, false",
+        "false, 500, 1, 8, true",
+        "false, 500, 1, 9, false"
     })
     void fingerprintsRefuseNoMoreThanTheirShareOfWhatHasRoom(
-            boolean spaced, int listeners, int capped, boolean allowed) {
+            boolean spaced, int listeners, int losers, int capped, boolean allowed) {
         Rules rules = new Rules(
                 Integer.MAX_VALUE,
                 spaced ? Rules.spaced(Collections.nCopies(Rules.LEVELS, 1.0 / 12)) : Rules.SQUARED,
@@ -396,7 +398,7 @@ class JudgeTest {
             story.oneEach(7 + listener, 200);
         }
         for (int event = 0; event < capped; event++) {
-            story.send(story.play(7 + event % listeners, 10 + event), CAPPED);
+            story.send(story.play(7 + event % losers, 10 + event), CAPPED);
         }
 
         assertThat(story.broken(rules)).isEqualTo(allowed ? Set.of() : Set.of(REFUSALS_ARE_JUSTIFIED));
