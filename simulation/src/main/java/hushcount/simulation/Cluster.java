@@ -17,10 +17,8 @@ import hushcount.server.view.View;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -38,9 +36,6 @@ final class Cluster {
 
     /** Those that belong to the cluster now. */
     final List<SimulatedNode> nodes = new ArrayList<>();
-
-    /** A node finds such damage only when it reads that part of an archive or a snapshot, which may be never. */
-    final Set<SimulatedNode> withDamagedFiles = new HashSet<>();
 
     final List<SimulatedNode> everyNode = new ArrayList<>();
 

@@ -27,7 +27,7 @@ public enum Disaster {
             Cluster cluster = stage.cluster();
             // Unseen damage on the survivor would make it three copies of a shard that are lost.
             List<SimulatedNode> victims = stage.shuffled().stream()
-                    .sorted(Comparator.comparing(node -> !cluster.withDamagedFiles.contains(node)))
+                    .sorted(Comparator.comparing(node -> !node.hasDamagedFile()))
                     .limit(2)
                     .toList();
             View view = awaitSealsInEveryLog(cluster);

@@ -230,10 +230,7 @@ public enum Fault {
             stage.cluster().settle();
             SimulatedNode victim = stage.cluster().any();
             for (int bits = stage.world().random.nextInt(1, 6); bits > 0; bits--) {
-                victim.damageData().ifPresent(file -> {
-                    stage.world().note("  " + file + " on " + victim.id());
-                    stage.cluster().withDamagedFiles.add(victim);
-                });
+                victim.damageData().ifPresent(file -> stage.world().note("  " + file + " on " + victim.id()));
             }
             stage.world().sleepUpTo(Duration.ofSeconds(8));
             // A replica reads its log only when it starts, and damage that piles up unseen is beyond the fault model.

@@ -171,6 +171,11 @@ final class SimulatedNode {
         return disk.damage(path -> path.startsWith("/" + DATA + "/"));
     }
 
+    /** A node finds such damage only when it reads that part of an archive or a snapshot, which may be never. It then sets the file aside. */
+    boolean hasDamagedFile() {
+        return disk.hasDamagedFile(path -> !path.contains("/damaged/"));
+    }
+
     void declareControllerLost() {
         offline(directory -> RosterKeeper.declareControllerLost(config, directory.roster()));
     }

@@ -142,6 +142,17 @@ public final class Disk {
         return Optional.of(chosen.getKey());
     }
 
+    /** Whether a file that {@link #damage} has struck is still at a path that fits. */
+    public boolean hasDamagedFile(Predicate<String> paths) {
+        List<String> damaged = new ArrayList<>();
+        forEachFile("", root, (path, file) -> {
+            if (file.damaged) {
+                damaged.add(path);
+            }
+        });
+        return damaged.stream().anyMatch(paths);
+    }
+
     FileContent newFile() {
         return new FileContent(++files);
     }

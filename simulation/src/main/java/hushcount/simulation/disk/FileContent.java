@@ -35,6 +35,9 @@ final class FileContent implements Inode {
 
     long modifiedMillis;
 
+    /** Whether a bit was ever flipped in it, or in the file that it is a copy of. */
+    boolean damaged;
+
     /** No other file of the disk has it, not even a copy. */
     final long number;
 
@@ -118,6 +121,7 @@ final class FileContent implements Inode {
     void flipBit(RandomGenerator random) {
         int position = random.nextInt(size);
         bytes[position] ^= (byte) (1 << random.nextInt(Byte.SIZE));
+        damaged = true;
         mirror(position, position + 1);
     }
 
@@ -126,6 +130,7 @@ final class FileContent implements Inode {
         copy.bytes = Arrays.copyOf(bytes, size);
         copy.size = size;
         copy.modifiedMillis = modifiedMillis;
+        copy.damaged = damaged;
         return copy;
     }
 
