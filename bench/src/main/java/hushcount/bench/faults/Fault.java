@@ -71,6 +71,7 @@ enum Fault {
                                 LEAP_TO_MIDNIGHT,
                                 ADD_NODE,
                                 DRAIN_NODE,
+                                SLOW_NODE,
                                 CLOCK_JUMP,
                                 CHANGED_LATENESS,
                                 MISSING_CATALOGUE)

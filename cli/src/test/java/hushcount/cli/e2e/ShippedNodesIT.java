@@ -24,6 +24,9 @@ class ShippedNodesIT {
     /** Enough for the optimizing compiler to take over the events' path. */
     private static final int LISTENERS = 400_000;
 
+    /** A whole try is sent twice, and the smallest is the one with which a client looks for the leader. */
+    private static final int LEAST_OF_A_TRY = 64;
+
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path work;
 
@@ -48,6 +51,9 @@ class ShippedNodesIT {
             assertThat(totals.required("counted").asInt()
                             + totals.required("duplicate").asInt())
                     .isEqualTo(LISTENERS);
+            assertThat(totals.required("duplicate").asInt())
+                    .as("duplicates, of which a few false ones would hide in the noise")
+                    .matches(resent -> resent == 0 || resent >= LEAST_OF_A_TRY);
             assertThat(send(cli, hosts.get(1)).required("duplicate").asInt()).isEqualTo(LISTENERS);
 
             // As a change, so that it holds across midnight too.

@@ -9,6 +9,7 @@ import hushcount.env.Environment;
 import hushcount.fixtures.Eventually;
 import hushcount.fixtures.KnownBug;
 import hushcount.formats.Json;
+import hushcount.formats.Minutes;
 import hushcount.rpc.RpcHandler;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.control.link.WitnessQuorum;
@@ -29,6 +30,7 @@ import hushcount.server.peer.Peers;
 import hushcount.server.settings.Settings;
 import hushcount.server.settings.SettingsToml;
 import hushcount.server.store.Directories;
+import hushcount.server.view.Level;
 import hushcount.server.view.Placement;
 import hushcount.server.view.Progress;
 import hushcount.server.view.Roster;
@@ -73,6 +75,7 @@ class ControllerLeaderTest implements Peers {
     private Environment env = Environment.SYSTEM;
     private String self = "n1";
     private int silentFromMinute;
+    private boolean archivesAreWhole;
 
     private CompletableFuture<Integer> storesMark = CompletableFuture.completedFuture(0);
     private ViewBoard board = new ViewBoard();
@@ -309,6 +312,53 @@ class ControllerLeaderTest implements Peers {
         assertThat(posted().published()).isNull();
     }
 
+    @Test
+    void theStepThatFinalizesAnUpgradeKeepsTheStoresFolder() throws Exception {
+        moveTo(Level.FIRST);
+        addStore();
+        closeMinute();
+        assertThat(replica.machine.state().schedule().writer()).isNull();
+
+        moveTo(new Level(4, 5));
+        report();
+        assertThat(replica.machine.state().schedule().writer().generation()).isEqualTo(1);
+    }
+
+    @Test
+    void aReleaseThatWasCutOffReturnsOnceItsHoldersHaveIt() throws Exception {
+        for (int minute = 0; minute < 3; minute++) {
+            closeMinute();
+        }
+        int last = posted().accountedMinute();
+        paper.state = replica.machine.state();
+        paper.down.addAll(List.of("n2", "n3"));
+        paper.unsavedMinutes = 1;
+        paper.restarted = true;
+        paper.waitUntilGone();
+        paper.order(new AdminRequest.AbandonDay(LocalDate.parse("2026-03-05")), Minutes.startMillis(last + 2), true);
+        paper.down.clear();
+
+        restartWith(paper.state);
+        closeMinute();
+        assertThat(replica.machine.state().view().standing(last)).isNotInstanceOf(View.Published.class);
+
+        archivesAreWhole = true;
+        restart();
+        closeMinute();
+        assertThat(replica.machine.state().view().standing(last)).isInstanceOf(View.Published.class);
+    }
+
+    private void moveTo(Level level) throws Exception {
+        ControllerState old = replica.machine.state();
+        restartWith(old.withNext(old.topology().roster().with(level)));
+    }
+
+    private void restartWith(ControllerState state) throws Exception {
+        replica.machine.reset();
+        replica.machine.apply(0, ControllerMachine.encode(Change.between(null, state, null)));
+        restart();
+    }
+
     private void addStore() throws Exception {
         order(new AdminRequest.ApplyConfig(SettingsToml.parse("store.url = 's3://counts?region=north'")));
     }
@@ -328,9 +378,7 @@ class ControllerLeaderTest implements Peers {
             Directories.deleteTree(folder(node).root());
             Files.move(work.resolve("image-" + node), work.resolve(node));
         }
-        replica.machine.reset();
-        replica.machine.apply(0, ControllerMachine.encode(Change.between(null, imaged, null)));
-        restart();
+        restartWith(imaged);
     }
 
     private void assertThatTheMinuteIsNotPublishedAgain() throws Exception {
@@ -429,6 +477,11 @@ class ControllerLeaderTest implements Peers {
     public CompletableFuture<byte[]> call(Lane lane, String node, int method, byte[] request, Duration timeout) {
         if (method == PeerMethod.CLAIM_SALT) {
             return CompletableFuture.completedFuture(Json.write(new SaltKeeper.Answer(NODES.indexOf(node), true)));
+        }
+        if (method == PeerMethod.DAY_ORIGIN) {
+            return archivesAreWhole
+                    ? CompletableFuture.completedFuture(Json.write(0))
+                    : CompletableFuture.failedFuture(new IOException(node + " lacks the day's end"));
         }
         assertThat(method).isEqualTo(PeerMethod.WITNESS);
         Witness.Request asked = Json.read(request, Witness.Request.class);

@@ -1,6 +1,7 @@
 package hushcount.server.ledger.protocol;
 
 import static hushcount.server.ledger.Fixtures.FIELDS;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 
 import hushcount.server.ledger.Fixtures.Event;
@@ -93,7 +94,7 @@ class PlantedBugsTest {
     @Test
     void tryNumbersOutsideTheSequence() throws IOException {
         Planted bug = logging(entry -> new JudgedEntry(entry.position(), entry.advance(), List.of(), entry.days()));
-        assertCaught(bug, "a try was judged after a higher one was answered");
+        assertCaughtFirst(bug, "a try was judged after a higher one was answered");
     }
 
     /** Rule 5. Each entry's first row is written twice, so an event would count that no cap has paid for. */
@@ -107,7 +108,7 @@ class PlantedBugsTest {
                         .map(part ->
                                 new JudgedEntry.DayPart(part.day(), withFirstRowTwice(part.rows()), part.effects()))
                         .toList()));
-        assertCaught(bug, "a row is not that of the event that was charged");
+        assertCaughtFirst(bug, "a row is not that of the event that was charged");
     }
 
     /** Rule 6. Listeners are told apart by 64 bits alone, so two of them share their caps. */
@@ -163,8 +164,12 @@ class PlantedBugsTest {
         return "was told Ruling\\[verdict=(" + verdicts + ").*, which is not so";
     }
 
-    /** Runs the seeds that {@link JudgingTest} passes without the bug, until one has a complaint of that pattern. */
-    private void assertCaught(Planted bug, String complaint) throws IOException {
+    private void assertCaughtFirst(Planted bug, String complaint) throws IOException {
+        assertThat(assertCaught(bug, complaint)).as("earlier complaints").isEmpty();
+    }
+
+    /** Runs the seeds that {@link JudgingTest} passes without the bug, until one has a complaint of that pattern. Returns those before it. */
+    private List<String> assertCaught(Planted bug, String complaint) throws IOException {
         List<String> others = new ArrayList<>();
         for (int seed = 0; seed < MOST_SEEDS; seed++) {
             try (JudgingSimulation simulation = bug.start(directory.resolve("seed-" + seed), seed)) {
@@ -173,11 +178,11 @@ class PlantedBugsTest {
             } catch (AssertionError | MismatchException e) {
                 String message = Objects.requireNonNull(e.getMessage());
                 if (Pattern.compile(complaint).matcher(message).find()) {
-                    return;
+                    return others;
                 }
                 others.add("seed " + seed + ": " + message);
             }
         }
-        fail("no seed complained of '%s', but of %s", complaint, others);
+        return fail("no seed complained of '%s', but of %s", complaint, others);
     }
 }
