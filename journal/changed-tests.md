@@ -642,3 +642,51 @@ Two models that had written none of it read each change to an existing test. The
 | BookmarksTest | The limit is filled with readers, not partitions | The old one demanded L396 |
 | DataFolderTest, LocalCluster | The newest format plus one; one node's API | As strict |
 | kafka-commits-early.patch | Moved to `Positions` | Equivalent by reading |
+
+## From 8aefc261 to d3ecaae4
+
+A model that had written none of it read each change to a test, a scenario, the checker and the planted bugs. It ran nothing. Another model wrote and ran the remedies, which have had no reading of their own.
+
+| Test | Change | Verdict | Remedy |
+|---|---|---|---|
+| RandomCataloguesIT, Truth | More uploads, rollups of listeners, units and a report. Null is excused where such a rollup lacks a day | Mostly stricter, but **looser** on null. The excuse also covers `count`, and the manual allows it only for a change | **Not applied.** Without the excuse both seeds fail: a series has a null `count` for such a day |
+| RandomReads | Movers of a pair in two units ask for one key; a pair's sum may mix units | Narrower. No figure of such movers is checked. The mixed sum fits the manual's rule for the header | Applied with the fix of A575: such movers must be exact, and no sum may mix units |
+| VerdictJudge, Spending, JudgeTest | One bound of 0.03% plus three standard deviations replaces 1 to 6%, a margin of 5% and a bound for each listener | Far stricter in total. **Looser** for one listener, who may now bear the whole allowance; that bound was not wrong. A short run at the promised rate can fail by the secret's luck, at worst about 4 in 100 | Applied: a Poisson tail of one in a million, and one in a billion for each listener. The total is looser for it: JudgeTest allows 6 of 200 events, not 2, and 74 of 100,000, where 60 failed |
+| SavepointsTest (L29), StoreUpgradeTest (O421, O422) | No longer expected failures. They call `CutOffEnds` and `keepFolder` themselves | More assertions, but **narrower**: they pass if `ControllerLeader` never makes those calls | Applied: two cases in ControllerLeaderTest, which fail without those calls |
+| LaggingCopiesTest (H253) | Expected failure deleted for RoundTripsTest | The old one asked the controller, which may be the slow node itself. The new one is **weak**: any election passes it, also one caused by a busy machine | Not among these remedies |
+| ClosedDayTest (L55) | Expected failure deleted for ReturningNodesIT | Asks for less, since the operator must confirm. The old one was wrong: it would readmit a revoked node. The new one reads the day back | None |
+| PeerNetworkTest (S226) | Expected failure replaced; the client's `ca.pem` names the retirement | Asks for less. The old one was wrong: only the impostor knew of the retirement | None |
+| The ledger's PlantedBugsTest | Each bug needs its own complaint, in any of 30 seeds | Stricter in four cases. Slightly **looser** in two, where the first complaint had to match | Applied: in those two it must be the first |
+| AskTest, ProposalTest | Three cases run at epsilon 1e7. Deviations of 0.04 and 0 became 0.06 and 0.05; one row became three | As exact. The old ones demanded N221. AskTest's case of the watch list now draws secret noise, and by calculation fails about once in 30,000 runs | Applied: AskTest seeds the noise |
+| LargeReadIT | Sums have two minutes again | Stricter, but **depends on the machine's load**, and has failed so before. A bound on the node's CPU time would not; TurnsTest covers the rests | Applied: two minutes of CPU time, and ten against a hang |
+| FoldTest | A write within 60 election time-outs, not 40 s | Stricter, but **depends on the machine's speed**: that is 18 real seconds, and one try can take 5 | Applied: a time-out of 1 s, so 60 s |
+| CrowdedNodeIT (H251) | No longer an expected failure; each slow reader must get every row | Stricter, but **depends on the machine's speed**: a first line has 20 s, and any heartbeat fails it | Applied: heartbeats are ignored. The first row still has 20 s |
+| CrowdedNodeIT (O262) | Waits for a failed scrub and for healing, not a minute | Stricter. It can no longer pass without a scrub | None |
+| MaintenanceTest, PaperCluster | Nodes report the full disk first; reports are dated; the reason names no ledger | As strict. The old case never told the controller of the full disk | None |
+| CatalogueTest, KnownKeysIT, GroupedTopsTest | A ranked group has all its tracks | Stricter. The first two demanded A237 | None |
+| LedgerServiceTest, BareLedgers, WritingOffTest, SaltsUnderFaultsTest, LookUpTiming | One seal; a first offer counts; the refusal's own words; five nodes again; no repeat after 429 | Stricter | None |
+| The checker's waits; FaultsIT, OrdealsIT, UpgradeIT, `bench/network-faults` | A missed wait fails a run unless `--untimed`, which these four give | The command is stricter and the tests as strict. No test of a cluster enforces the waits | None |
+| ReleaseJudge, Fate, Trial, WatchedNodeTest | Each day's plan and lateness; more tries for a failure's text; more cases | As strict or stricter | None |
+| The checker's faults | Four new ones, so seeds draw other faults | Stricter. `SLOW_NODE` is taken for a disk fault, which needlessly excuses lost totals | Applied: it spares the disks |
+| Planted `acknowledge-before-commit`, `acknowledge-before-sync`, `rollback-unnoticed` | The first two spare the controller, and the second drops its sync every 5 s. The third also disables the check for copied files | Coarser bugs, so easier to catch. The old ones were missed. The complaints are as strict or stricter | None |
+| The other planted bugs, PlantedBugsIT | Rows are dropped elsewhere; other settings; a named test or the simulation must catch each | Stricter. Any failure of the named test counts, and the checker itself is not tried | None |
+| DownloadTest | A limit of 60 s | As strict. It guards against a hang | None |
+| StoreOrdersTest, ObjectStoreIT, BackupFolderIT, own-rollups.test.js, TracksBesideRollupsIT, KeyJudgeTest | The cut-off end, `rehearsal`, an empty audit log and other set-up | As strict or stricter | None |
+| StaleNode, Scenario, LastCopyTest | A second jump; new faults on new seeds | Stricter. Old seeds draw the same faults | None |
+| JoinIT, WithdrawalIT, CostTest, CsvDumpsTest, DeletedReplicaTest, DelegateAuthorityTest, and the cases of A378, H261, N221 and N424 | `@KnownBug` removed | Stricter. The assertions stay | None |
+| The rest | Signatures, helpers and more cases. JoinedFolderTest is now FormerMembersTest | As strict or stricter | None |
+
+These are the loosened tests that [T271](bugs/T271.md) did not put back.
+
+| Test | Change | Verdict | Remedy |
+|---|---|---|---|
+| SharedFilesTest | The folder is moved, then deleted | The reason holds. As strict | None |
+| PeerCapacityTest | A backlog slows a shard, and does not stop it | The reason holds. The new design's values are exact | None |
+| SlotMemoryTest | The last leader bears the shortage | The reason holds. The total is still exact | None |
+| WrongClockIT | No duplicates, or at least 200 | The reason holds, since a part may be forwarded twice. So many false ones fail its count | None |
+| ShippedNodesIT | A first send may have any number of duplicates | The old one was wrong, but this is **looser than needed**. A few false duplicates hide in the noise. It could demand none or a whole part's, as WrongClockIT does | Applied: none, or at least the 64 of a client's smallest window |
+| `TWO_COPIES_LOST` | Damaged nodes are among the victims | The reason holds: three lost copies are beyond the promise. **Narrower than needed**, since a node stays a preferred victim after its damage is mended | Applied: only until the damaged file is deleted or set aside |
+| `replay` | Ten minutes, not two | The reason holds. No test asserts on that time | None |
+| EstimateErrorsTest | Its draws are not held out, and some cases pass if all is null | The reason holds: the draws are seeded, null is allowed there, and ordinary days must show values. It guards against regressions and proves no coverage. The 252 fresh draws are from before estimator 5 | None |
+| `bench/run day` | Releases may lag 12 minutes, not 4 | The reason holds. It sets the pace, the lag is reported, and the manual says so | None |
+| The Kafka benchmark | Its producer waits | The reason holds. Every event must still count, and the rate is of committed records | None |

@@ -6,6 +6,7 @@
 
 **Fix.** A missed wait fails a run, unless `--untimed` is given, as the tests on real clusters do. A spike is held to the same waits as a lost node.
 Short fingerprints may refuse 0.03%, plus three standard deviations. A refused event that had room now takes that room, which replaces the 5%. Chance still weighs in a short run: 10,000 events allow 0.16%, and a million 0.04%.
+That bound could fail a short run by luck, so [a Poisson tail replaced it](../changed-tests.md#from-8aefc261-to-d3ecaae4).
 
 One run under `large.toml`, with eight spikes, a kill and a pause, passed: at worst 1.6 s for a verdict and 1.0 s for a release, and none refused of 9,924 events that fitted.
 
