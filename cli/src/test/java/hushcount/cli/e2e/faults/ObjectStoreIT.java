@@ -131,6 +131,8 @@ class ObjectStoreIT {
         store.bucket.put(remnant, new byte[1]);
         store.bucket.delete(remnant);
         try (Drill drill = start(3, "store.local_days = 1\n")) {
+            // A try of that upload that timed out may have arrived after the deletion.
+            store.bucket.deleteAll(remnant);
             drill.playMinute();
             drill.playMinute();
             awaitBackup(drill);
