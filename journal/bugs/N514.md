@@ -7,3 +7,5 @@
 **Cause.** Counting either in full would make a week's ranking wait for many seconds, and a year's chart lose its prompt answers.
 
 **Fix.** None in the code. Both concern only closed days, where the audit finds no difference in time, and [it now lists them](../../docs/internals/privacy-audit.md#limits-on-look-ups).
+
+**Test.** `TokenLimitsTest` has an expected failure.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import hushcount.fixtures.KnownBug;
 import hushcount.server.identity.Grant;
 import hushcount.server.identity.Role;
 import hushcount.server.identity.Token;
@@ -139,6 +140,24 @@ class TokenLimitsTest {
         }
         assertThat(waited.dividedBy(86_400)).isBetween(Duration.ofMillis(190), Duration.ofMillis(210));
         assertThat(lookUp(reports, 1)).isZero();
+    }
+
+    @Test
+    @KnownBug(ids = "N514", shownBy = "the waits that hide a week's habit")
+    void aLookUpOfSevenDaysWaitsFarLongerThanThatOfOne() {
+        Duration ofOneDay = waitsOfHourlyLookUps();
+        days = List.of(1, 2, 3, 4, 5, 6, 7);
+        assertThat(waitsOfHourlyLookUps())
+                .as("the waits that hide a week's habit")
+                .isGreaterThan(ofOneDay.multipliedBy(2));
+    }
+
+    private Duration waitsOfHourlyLookUps() {
+        Duration waited = Duration.ZERO;
+        for (int hour = 0; hour < 500; hour++, now.addAndGet(3600 * SECOND)) {
+            waited = waited.plus(lookUp(ANALYST, 100));
+        }
+        return waited;
     }
 
     @Test

@@ -4,6 +4,7 @@ import static hushcount.server.ledger.Fixtures.DAY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.env.Clock;
+import hushcount.fixtures.KnownBug;
 import hushcount.formats.Minutes;
 import hushcount.server.raft.host.DamageTest;
 import hushcount.server.view.View;
@@ -61,6 +62,14 @@ class RememberedHorizonTest implements Clock {
         assertThat(firstKeptDay()).isEqualTo(DAY);
         steadyMillis += 1;
         assertThat(firstKeptDay()).isEqualTo(DAY + 1);
+    }
+
+    @Test
+    @KnownBug(ids = "N14", shownBy = "the first day that is kept after nine days down")
+    void aloneItAlsoEndsADayThatPassedWhileItWasDown() {
+        assertThat(firstKeptDay())
+                .as("the first day that is kept after nine days down")
+                .isGreaterThan(DAY);
     }
 
     @Test
