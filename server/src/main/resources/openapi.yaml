@@ -649,7 +649,7 @@ components:
         reason: {type: string}
         may_have_counted: {description: "Given for a late event of a day whose ids are erased, so that an earlier send may have counted.", const: true}
     Row:
-      description: The key's fields, and its published count. Numbers are null only for unlisted keys under lookups = "listed".
+      description: The key's fields, and its published count. Numbers are null for unlisted keys under lookups = "listed", and in a series on a day that a rollup of listeners lacks.
       type: object
       required: [count, stddev, low, high]
       additionalProperties: {description: "A field or label, or one of the catalogue's columns, which is left out where it says nothing.", type: string}
