@@ -167,6 +167,7 @@ final class ControllerLeader {
         log.commit(Retention.erase(state(), nodeReports));
         log.commit(new Upgrade(state(), nodeReports)
                 .finish()
+                .map(next -> Retention.recordFormer(state(), next))
                 .map(next -> new StoreOrders(next, nodeReports).keepFolder(env::secureRandom)));
         log.commit(new StoreOrders(state(), nodeReports)
                 .nameWriter(env::secureRandom)

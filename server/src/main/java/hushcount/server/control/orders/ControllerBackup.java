@@ -43,7 +43,7 @@ import org.jspecify.annotations.Nullable;
  * @param secretHashes by day, to tell whether a day's plan is still the same
  * @param joinSecretsFrom earlier join secrets are retired; null if none is
  * @param revoked as in {@link ControllerState}
- * @param formerRetention none below level 5
+ * @param formerRetention null below level 5, where it is unknown
  */
 public record ControllerBackup(
         Instant taken,
@@ -101,7 +101,7 @@ public record ControllerBackup(
                 List.copyOf(revoking.revoked()),
                 state.topology().roster().level().admitsRelease4()
                         ? null
-                        : Retention.former(state).orElse(null));
+                        : Retention.former(state).orElse(FormerRetention.NONE));
     }
 
     /**
@@ -198,9 +198,11 @@ public record ControllerBackup(
             return merged;
         }
         Policy newer = merged.with(restored, settingsChanged);
-        return formerRetention == null || state.topology().roster().level().admitsRelease4()
+        FormerRetention former = Objects.requireNonNullElse(formerRetention, Retention.unknownBefore(settingsChanged));
+        return former.equals(FormerRetention.NONE)
+                        || state.topology().roster().level().admitsRelease4()
                 ? newer
-                : newer.with(formerRetention);
+                : newer.with(former);
     }
 
     /**

@@ -6,6 +6,7 @@ import hushcount.server.control.state.ControllerState;
 import hushcount.server.control.state.FormerRetention;
 import hushcount.server.view.Day;
 import hushcount.server.view.Schedule;
+import java.time.Instant;
 import java.util.Comparator;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -62,8 +63,31 @@ public final class Retention {
                 .max(Comparator.comparingInt(FormerRetention::lastDay));
     }
 
+    /** Below level 5 nothing records the retention before a change, so the days that had a plan by then keep everything. */
+    public static FormerRetention unknownBefore(Instant settingsChanged) {
+        return new FormerRetention(
+                FOR_EVER, Minutes.day(Minutes.of(settingsChanged.toEpochMilli() + Calendar.FREEZE_AHEAD_MILLIS)));
+    }
+
+    /** For the step that finalizes an upgrade, from which on only a recorded one holds. */
+    public static ControllerState recordFormer(ControllerState before, ControllerState finalized) {
+        return unrecorded(before)
+                .filter(former -> holdsOn(before, former, today(before)))
+                .map(former -> finalized.with(finalized.policy().with(former)))
+                .orElse(finalized);
+    }
+
+    /** Present in a cluster below level 5 that may have lost plans. */
+    private static Optional<FormerRetention> unrecorded(ControllerState state) {
+        boolean recovers =
+                state.progress().halted() || state.topology().origin().notBeforeMillis() > 0;
+        return recovers && state.topology().roster().level().admitsRelease4()
+                ? Optional.of(unknownBefore(state.policy().settingsChanged()))
+                : Optional.empty();
+    }
+
     private static int orderedOn(ControllerState state, int day) {
-        FormerRetention former = state.policy().formerRetention();
+        FormerRetention former = unrecorded(state).orElse(state.policy().formerRetention());
         return former != null && holdsOn(state, former, day)
                 ? former.days()
                 : state.policy().settings().retentionDays();

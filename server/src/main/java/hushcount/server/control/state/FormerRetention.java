@@ -5,4 +5,7 @@ package hushcount.server.control.state;
  *
  * @param days 0 for ever
  */
-public record FormerRetention(int days, int lastDay) {}
+public record FormerRetention(int days, int lastDay) {
+    /** Holds on no day. */
+    public static final FormerRetention NONE = new FormerRetention(0, 0);
+}

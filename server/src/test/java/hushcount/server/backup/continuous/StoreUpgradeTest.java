@@ -3,12 +3,15 @@ package hushcount.server.backup.continuous;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import hushcount.fixtures.KnownBug;
 import hushcount.formats.Minutes;
 import hushcount.server.control.PaperCluster;
 import hushcount.server.control.orders.StoreOrders;
 import hushcount.server.control.state.ControllerState;
 import hushcount.server.view.Level;
+import hushcount.server.view.Progress;
 import java.io.IOException;
 import java.util.List;
 import java.util.Random;
@@ -57,6 +60,19 @@ class StoreUpgradeTest {
         finalizeUpgrade();
         cluster.publishThrough(Minutes.firstOf(DAY + 1));
         assertThatCode(cluster::backUp).doesNotThrowAnyException();
+    }
+
+    @Test
+    @KnownBug(ids = "H560", shownBy = "claims of a trial")
+    void aTrialOnCopiesThatIsFinalizedLeavesTheLiveFolderAlone() throws IOException {
+        ControllerState copy = cluster.paper.state;
+        storeThrough(PaperCluster.FIRST_MINUTE + 5);
+        cluster.paper.state = copy.with(copy.progress().with(Progress.Hold.COPIED));
+        cluster.abandon(DAY);
+        finalizeUpgrade();
+        Throwable refusal = catchThrowable(cluster::backUp);
+        assertThat(bucket.namesWith("writers/")).as("claims of a trial").isEmpty();
+        assertThat(refusal).isInstanceOf(FolderClaim.TakenException.class);
     }
 
     @Test

@@ -3,11 +3,13 @@ package hushcount.server.control.orders;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import hushcount.fixtures.KnownBug;
 import hushcount.formats.Minutes;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.control.PaperCluster;
 import hushcount.server.control.release.Agreement;
 import hushcount.server.control.release.Calendar;
+import hushcount.server.control.release.CutOffEnds;
 import hushcount.server.control.release.Retention;
 import hushcount.server.control.state.ControllerState;
 import hushcount.server.identity.Genesis;
@@ -23,7 +25,10 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StoreOrdersTest {
     private static final int FIRST = PaperCluster.FIRST_MINUTE;
@@ -115,7 +120,51 @@ class StoreOrdersTest {
         assertThat(Retention.ordered(Calendar.abandon(restored, first, nodes))).isEqualTo(1);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {4, 5})
+    void itAlsoWaitsIfTheBackupCouldNotNameTheFormerOne(int level) {
+        cluster.state = at(Level.at(level), cluster.state);
+        publish(60);
+        ControllerState restored = afterRestoring(STORE + "retention.days = 1", Level.FIRST);
+        int first = Calendar.firstUnfrozenDay(cluster.state);
+
+        List<NodeAddress> nodes = restored.topology().roster().nodes();
+        ControllerState early = Calendar.abandon(restored, first - 1, nodes);
+        assertThat(List.of(early, Retention.recordFormer(early, at(Level.at(5), early))))
+                .extracting(state -> Retention.admits(state, DAY - 10))
+                .as("an old day, before and after finalizing")
+                .containsOnly(true);
+        assertThat(Retention.ordered(Calendar.abandon(restored, first, nodes))).isEqualTo(1);
+    }
+
+    @Test
+    @KnownBug(ids = "O557", shownBy = "the newest release")
+    void anEndThatComesBackIsTheNewestReleaseAgain() {
+        publish(2);
+        ClosedDay stored = checkpoint();
+        publish(1);
+        ClosedDay whole = checkpoint();
+        abandon();
+        cluster.lacking.add(5);
+        cluster.report((_, _) -> List.of());
+        restore(stored);
+
+        CutOffEnds ends = new CutOffEnds((_, _, _) -> CompletableFuture.completedFuture(true));
+        assertThat(ends.bringBack(cluster.state, 0)).isEmpty();
+        assertThat(ends.bringBack(cluster.state, 0).orElseThrow().progress().published())
+                .as("the newest release")
+                .isEqualTo(whole.closing());
+    }
+
+    private static ControllerState at(Level level, ControllerState state) {
+        return state.withNext(state.topology().roster().with(level));
+    }
+
     private ControllerState afterRestoring(String newerSettings) {
+        return afterRestoring(newerSettings, cluster.state.topology().roster().level());
+    }
+
+    private ControllerState afterRestoring(String newerSettings, Level ofBackup) {
         Instant later = PaperCluster.START.plusSeconds(3660);
         cluster.freeze(later.toEpochMilli());
         ControllerState copy = cluster.state;
@@ -125,7 +174,7 @@ class StoreOrdersTest {
                 copy.topology().tokens(),
                 PaperCluster.START.toEpochMilli());
         ControllerState changed = copy.with(copy.policy().with(SettingsToml.parse(newerSettings), later));
-        return ControllerBackup.of(changed, genesis, later.toEpochMilli())
+        return ControllerBackup.of(at(ofBackup, changed), genesis, later.toEpochMilli())
                 .restoreInto(copy, later.toEpochMilli(), null);
     }
 
