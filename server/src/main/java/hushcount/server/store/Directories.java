@@ -53,8 +53,9 @@ public final class Directories {
 
     /** Its maker may have been killed before the sync, or may still wait for it. Nothing is put inside until then. */
     private static boolean mayBeUnsynced(Path directory) throws IOException {
+        Path parent = directory.toAbsolutePath().getParent();
         try (Stream<Path> entries = Files.list(directory)) {
-            return entries.findAny().isEmpty() && Files.isWritable(parentOf(directory));
+            return entries.findAny().isEmpty() && parent != null && Files.isWritable(parent);
         }
     }
 
