@@ -390,8 +390,8 @@ paths:
       summary: A ticket for one order (role operator)
       responses:
         "200":
-          description: Null until an upgrade from 4.0.0 is finalized.
-          content: {application/json: {schema: {type: object, required: [ticket], properties: {ticket: {type: [string, "null"]}}}}}
+          description: The ticket.
+          content: {application/json: {schema: {type: object, required: [ticket], properties: {ticket: {type: string}}}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/admin/{action}:
     post:

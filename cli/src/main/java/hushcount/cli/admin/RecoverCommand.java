@@ -119,7 +119,7 @@ final class RecoverCommand implements Callable<Integer> {
             }
             if (status.needsStoreTakeover() && status.withheld() == null) {
                 boolean isLastStep = offered.isEmpty();
-                offered.add(ways.intoStore(status));
+                offered.add(ways.intoStore());
                 if (isLastStep) {
                     offered.add(WaysOut.REHEARSAL);
                 }
@@ -137,7 +137,7 @@ final class RecoverCommand implements Callable<Integer> {
                 case REHEARSAL -> {
                     return 0;
                 }
-                case FINALIZE_UPGRADE -> {}
+
                 case TAKE_OVER_STORE -> mayBeShutOut = false;
                 case RESTORE -> {
                     restored.add(Objects.requireNonNull(unrestored).argument());

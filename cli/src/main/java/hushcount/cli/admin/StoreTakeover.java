@@ -18,9 +18,6 @@ record StoreTakeover(Api api) {
 
     void run() {
         Status seen = await(FOR_FIRST_LOOK, Status::needsStoreTakeover);
-        if (seen.problems().contains(Status.STORE_AWAITS_UPGRADE)) {
-            throw new Failure("run 'hushcount admin upgrade finalize' first, since these folders are from before that");
-        }
         Integer other = seen.otherStoreWriter();
         if (other == null) {
             throw new Failure(

@@ -125,22 +125,13 @@ record WaysOut(
     }
 
     /** For a cluster that {@link Status#needsStoreTakeover}. */
-    WayOut intoStore(Status status) {
-        String isReal =
-                "This is no rehearsal: the cluster that has written to the store's folder is gone, or was put back to this one.";
-        return status.otherStoreWriter() == null
-                ? new WayOut(
-                        Name.FINALIZE_UPGRADE,
-                        "upgrade finalize",
-                        isReal,
-                        "The old release can never run on these folders again.",
-                        () -> new UpgradeCommand(admin).finalizeUpgrade(FOR_NODES))
-                : new WayOut(
-                        Name.TAKE_OVER_STORE,
-                        "take-over-store",
-                        isReal,
-                        "Nothing. But if that cluster still runs, its backups end.",
-                        admin::takeOverStore);
+    WayOut intoStore() {
+        return new WayOut(
+                Name.TAKE_OVER_STORE,
+                "take-over-store",
+                "This is no rehearsal: the cluster that has written to the store's folder is gone, or was put back to this one.",
+                "Nothing. But if that cluster still runs, its backups end.",
+                admin::takeOverStore);
     }
 
     WayOut declareDead(List<String> silent) {

@@ -258,10 +258,7 @@ public final class Api {
         Deadline deadline = Deadline.after(ADMIN_PATIENCE);
         while (true) {
             Response drawn = whole(patiently(Ticket.PATH, request(), ADMIN_PATIENCE));
-            // Release 4 lacks the route, and the others give no ticket while it may run.
-            if (drawn.status() != 404 && drawn.require().hasNonNull("ticket")) {
-                request.setHeader(Ticket.HEADER, drawn.json().required("ticket").asString());
-            }
+            request.setHeader(Ticket.HEADER, drawn.require().required("ticket").asString());
             Response answer = whole(patiently(path, request, ADMIN_PATIENCE));
             if (answer.status() != Ticket.STALE || deadline.passed()) {
                 return answer;

@@ -30,7 +30,7 @@ class ConfigDuringUpgradeIT {
                 }
                 exchange.sendResponseHeaders(200, 0);
                 exchange.getResponseBody()
-                        .write(Json.write(Map.of("level", 4, "from_day", "2026-03-06", "settings", Settings.DEFAULT)));
+                        .write(Json.write(Map.of("level", 5, "from_day", "2026-03-06", "settings", Settings.DEFAULT)));
             }
         });
         node.start();
@@ -49,6 +49,8 @@ class ConfigDuringUpgradeIT {
         } finally {
             node.stop(0);
         }
-        assertThat(sent).extracting(settings -> settings.privacy().versions()).containsExactly(Level.FIRST.rules());
+        assertThat(sent)
+                .extracting(settings -> settings.privacy().versions())
+                .containsExactly(Level.at(5).rules());
     }
 }

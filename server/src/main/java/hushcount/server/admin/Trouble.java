@@ -12,7 +12,7 @@ import java.util.Map;
  *
  * @param nodes the silent ones that it is about
  * @param survivors for {@link Kind#LEDGER_WITH_ONE_COPY}, the shards by the node that has their last copy
- * @param forgotten running nodes that a rollback has taken off the roster; none below level 5
+ * @param forgotten running nodes that a rollback has taken off the roster
  */
 public record Trouble(
         Kind kind,

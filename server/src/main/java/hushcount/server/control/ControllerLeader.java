@@ -165,10 +165,7 @@ final class ControllerLeader {
         log.commit(new GivenUpShards(state(), nodeReports).takeBackFound());
         log.commit(new PriceCopies(state(), nodeReports).takeBackFound());
         log.commit(Retention.erase(state(), nodeReports));
-        log.commit(new Upgrade(state(), nodeReports)
-                .finish()
-                .map(next -> Retention.recordFormer(state(), next))
-                .map(next -> new StoreOrders(next, nodeReports).keepFolder(env::secureRandom)));
+        finishUpgrade();
         log.commit(new StoreOrders(state(), nodeReports)
                 .nameWriter(env::secureRandom)
                 .filter(_ -> hasHeardAllThatRun()));
@@ -182,6 +179,15 @@ final class ControllerLeader {
         if (lagMillis(now) < 0) {
             standDownIfUnderMaintenance();
         }
+    }
+
+    private void finishUpgrade() throws ExecutionException, InterruptedException, TimeoutException {
+        Optional<ControllerState> raised = new Upgrade(state(), nodeReports).finish();
+        if (state().topology().roster().level().predatesRelease5()) {
+            raised = raised.map(next -> Retention.recordFormer(state(), next))
+                    .map(next -> new StoreOrders(next, nodeReports).keepFolder(env::secureRandom));
+        }
+        log.commit(raised);
     }
 
     private void agree() throws ExecutionException, InterruptedException, TimeoutException {

@@ -89,9 +89,7 @@ final class Horizon {
     int firstKeptDay(View view, List<String> members) {
         Outlook outlook = Outlook.of(view, List.of(members));
         OptionalLong trusted = trustedMillis(outlook);
-        // Beside release 4, a copy that has erased early is not refilled, and its mistake can enter the log.
-        boolean mayErr = !view.topology().roster().level().admitsRelease4();
-        return outlook.firstKeptDay(mayErr && doubtedMillis > 0 && hasWaited() ? carriedPlus(doubtedMillis) : trusted);
+        return outlook.firstKeptDay(doubtedMillis > 0 && hasWaited() ? carriedPlus(doubtedMillis) : trusted);
     }
 
     /** The same, if it is agreed. */

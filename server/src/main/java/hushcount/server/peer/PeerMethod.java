@@ -50,7 +50,7 @@ public final class PeerMethod {
     public static final int LEDGER_STAMINA = 32;
     /** Whether a node has the disk and memory for more events. */
     public static final int ROOM = 33;
-    /** The first day whose listeners a node's copy of a ledger keeps. 4.0.0 refuses it, which counts as no answer. */
+    /** The first day whose listeners a node's copy of a ledger keeps.  */
     public static final int LEDGER_KEPT_DAY = 37;
 
     /** Credit for rows from a node's outboxes, answered once it has some. */
@@ -82,7 +82,7 @@ public final class PeerMethod {
     /** When the join secret became valid that signed this node's certificate. */
     public static final int JOIN_SECRET_IN_USE = 114;
 
-    /** To the controller's nodes, from an added node that is not served: its address. 4.0.0 refuses it, which does no harm. */
+    /** To the controller's nodes, from an added node that is not served: its address.  */
     public static final int INTRODUCE = 125;
 
     /** To any node of the controller: minutes for which a salt is to be used, answered with whether they are still free. */
@@ -145,7 +145,7 @@ public final class PeerMethod {
     /** A connector's name, answered with the bookmarks that a node keeps for it. */
     public static final int READ_BOOKMARKS = 98;
 
-    /** Whether a node is sound, and whether it finds the caller behind. From level 5 on. */
+    /** Whether a node is sound, and whether it finds the caller behind.  */
     public static final int SOUNDNESS = 119;
 
     private PeerMethod() {}

@@ -26,8 +26,8 @@ import org.jspecify.annotations.Nullable;
  * @param givenUpShards the counter shards whose loss the operator has accepted, until a copy turns up
  * @param orderedRises of the caps, for the ledgers to carry out. The plan gains each one with the first release that has it.
  * @param offloaded whether the object store holds its archives in place of the nodes, which only cache them
- * @param cutOff the last publication that the day had before it was cut back, which a returning node may hold; none below level 5
- * @param pricesGivenUp whether the operator has accepted the loss of its table of prices, until a copy turns up; never below level 5
+ * @param cutOff the last publication that the day had before it was cut back, which a returning node may hold
+ * @param pricesGivenUp whether the operator has accepted the loss of its table of prices, until a copy turns up
  */
 public record Day(
         DayPlan plan,

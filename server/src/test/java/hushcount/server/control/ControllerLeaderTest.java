@@ -313,13 +313,12 @@ class ControllerLeaderTest implements Peers {
     }
 
     @Test
-    void theStepThatFinalizesAnUpgradeKeepsTheStoresFolder() throws Exception {
-        moveTo(Level.FIRST);
-        addStore();
-        closeMinute();
-        assertThat(replica.machine.state().schedule().writer()).isNull();
+    void theStepFromLevel4KeepsTheStoresFolder() throws Exception {
+        paper.state = replica.machine.state();
+        paper.order(new AdminRequest.ApplyConfig(SettingsToml.parse("store.url = 's3://counts?region=north'")));
+        assertThat(paper.state.schedule().writer()).isNull();
 
-        moveTo(new Level(4, 5));
+        restartWith(paper.state.withNext(paper.state.topology().roster().with(Level.FIRST)));
         report();
         assertThat(replica.machine.state().schedule().writer().generation()).isEqualTo(1);
     }
@@ -346,11 +345,6 @@ class ControllerLeaderTest implements Peers {
         restart();
         closeMinute();
         assertThat(replica.machine.state().view().standing(last)).isInstanceOf(View.Published.class);
-    }
-
-    private void moveTo(Level level) throws Exception {
-        ControllerState old = replica.machine.state();
-        restartWith(old.withNext(old.topology().roster().with(level)));
     }
 
     private void restartWith(ControllerState state) throws Exception {

@@ -35,6 +35,7 @@ import hushcount.server.view.Topology;
 import hushcount.server.view.View;
 import hushcount.wire.HashRange;
 import hushcount.wire.Ingest;
+import hushcount.wire.Program;
 import hushcount.wire.Stamp;
 import hushcount.wire.Verdicts;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -182,7 +183,10 @@ final class BareLedgers extends StagedViews implements AutoCloseable {
     void finalizeUpgrade() {
         View view = current();
         Topology topology = view.topology();
-        publish(topology.with(topology.roster().with(Level.at(5))), view.schedule(), view.progress());
+        publish(
+                topology.with(topology.roster().with(Level.at(Program.LEVELS.newest()))),
+                view.schedule(),
+                view.progress());
     }
 
     void set(Progress progress) {

@@ -30,7 +30,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -150,21 +149,7 @@ public final class ContinuousBackup implements StoreNews, AutoCloseable {
         Status told = status.withStore(
                 backedUp.orElse(null),
                 otherWriter.filter(_ -> view.schedule().writer() != null).orElse(null));
-        if (otherWriter.isPresent() && canFinalizeUpgrade(view, status)) {
-            return told.withProblem(Status.STORE_AWAITS_UPGRADE);
-        }
         return problem().map(told::withProblem).orElse(told);
-    }
-
-    /** Before that, the cluster must be able to settle, or its remaining nodes could not be upgraded. */
-    private static boolean canFinalizeUpgrade(View view, Status status) {
-        return view.topology().roster().level().admitsRelease4()
-                && status.nodes().stream()
-                                .map(Status.NodeStatus::version)
-                                .filter(Objects::nonNull)
-                                .distinct()
-                                .count()
-                        == 1;
     }
 
     private Optional<String> problem() {
@@ -218,7 +203,7 @@ public final class ContinuousBackup implements StoreNews, AutoCloseable {
     }
 
     private Optional<Round> nextRound() {
-        return nextReadingRound().filter(round -> !awaitsName(round.view()));
+        return nextReadingRound().filter(round -> round.view().schedule().writer() != null);
     }
 
     private Optional<Round> nextReadingRound() {
@@ -234,11 +219,6 @@ public final class ContinuousBackup implements StoreNews, AutoCloseable {
                         Retention.ordered(state),
                         ExpiryGuard.waits(state),
                         buckets.open(store.address())));
-    }
-
-    private static boolean awaitsName(View view) {
-        return view.schedule().writer() == null
-                && !view.topology().roster().level().admitsRelease4();
     }
 
     private void markRelease(Round round) throws IOException {

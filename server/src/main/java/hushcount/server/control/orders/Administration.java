@@ -155,9 +155,6 @@ public record Administration(
 
     public Decision restore(Protocol.ControllerRestoration order) {
         ControllerBackup backup = order.backup();
-        if (!backup.revoked().isEmpty() && new Upgrade(state, nodeReports).hasOlderRelease()) {
-            throw new Refusal(409, "Some nodes run an older release than wrote this backup. Upgrade them first.");
-        }
         ControllerState next = backup.restoreInto(state, nowMillis, order.keepOwnToken() ? order.caller() : null);
         if (isOwnerWithoutToken(order.caller().name())) {
             // The backup may lack the owner's token, so the key must go on standing in for it.

@@ -43,7 +43,7 @@ import org.jspecify.annotations.Nullable;
  * @param secretHashes by day, to tell whether a day's plan is still the same
  * @param joinSecretsFrom earlier join secrets are retired; null if none is
  * @param revoked as in {@link ControllerState}
- * @param formerRetention null below level 5, where it is unknown
+ * @param formerRetention null in backups from before 5.0.0, where it is unknown
  */
 public record ControllerBackup(
         Instant taken,
@@ -99,9 +99,7 @@ public record ControllerBackup(
                 state.schedule().days().stream().collect(Collectors.toMap(Day::number, ControllerBackup::secretHash)),
                 state.topology().roster().certifiedFrom().get(AddressBook.JOIN_SECRETS),
                 List.copyOf(revoking.revoked()),
-                state.topology().roster().level().admitsRelease4()
-                        ? null
-                        : Retention.former(state).orElse(FormerRetention.NONE));
+                Retention.former(state).orElse(FormerRetention.NONE));
     }
 
     /**
@@ -199,10 +197,7 @@ public record ControllerBackup(
         }
         Policy newer = merged.with(restored, settingsChanged);
         FormerRetention former = Objects.requireNonNullElse(formerRetention, Retention.unknownBefore(settingsChanged));
-        return former.equals(FormerRetention.NONE)
-                        || state.topology().roster().level().admitsRelease4()
-                ? newer
-                : newer.with(former);
+        return former.equals(FormerRetention.NONE) ? newer : newer.with(former);
     }
 
     /**

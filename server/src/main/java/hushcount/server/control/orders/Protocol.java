@@ -36,7 +36,7 @@ public final class Protocol {
     /**
      * See {@link hushcount.server.catalogue.CatalogueStore#store}. Only a node that has shared the file may ask.
      *
-     * @param expectsNoEditions no plan named a catalogue when the file was begun, so it may have kept none; false at level 4
+     * @param expectsNoEditions no plan named a catalogue when the file was begun, so it may have kept none
      */
     public record NewCatalogue(
             String operator,

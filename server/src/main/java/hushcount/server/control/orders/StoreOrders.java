@@ -33,12 +33,12 @@ public record StoreOrders(ControllerState state, NodeReports nodeReports) {
         return old.store() == null
                         || old.writer() != null
                         || state.progress().halted()
-                        || state.topology().roster().level().admitsRelease4()
+                        || state.topology().roster().level().predatesRelease5()
                 ? Optional.empty()
                 : Optional.of(state.with(old.withWriter(StoreWriter.draw(random.get()))));
     }
 
-    /** For the step that finalizes an upgrade. The cluster has been writing by the folder's label, so it needs no takeover. */
+    /** For the step from level 4 to 5. The cluster has been writing by the folder's label, so it needs no takeover. */
     public ControllerState keepFolder(Supplier<? extends RandomGenerator> random) {
         return nameWriter(random)
                 .map(named -> new StoreOrders(named, nodeReports).takeOver(0).next())
@@ -51,9 +51,7 @@ public record StoreOrders(ControllerState state, NodeReports nodeReports) {
             throw new Refusal(400, "from must be the other_store_writer of the status.");
         }
         if (own == null || state.schedule().store() == null || state.progress().halted()) {
-            throw new Refusal(
-                    409,
-                    "Only a cluster that has a store, is not halted and has finalized its upgrade can take a folder over.");
+            throw new Refusal(409, "Only a cluster that has a store and is not halted can take a folder over.");
         }
         return new Decision(
                 own.generation() > from ? state : state.with(state.schedule().withWriter(own.withGeneration(from + 1))),

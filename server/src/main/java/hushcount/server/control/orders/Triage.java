@@ -43,10 +43,6 @@ record Triage(ControllerState state, NodeReports nodeReports, boolean overdue) {
     }
 
     private Kind kindOfSpoiledDay(Progress progress) {
-        // The command of 4.0.0 knows no other.
-        if (state.topology().roster().level().admitsRelease4()) {
-            return Kind.DAY_SPOILED;
-        }
         if (progress.rolledBack() || progress.copied()) {
             return Kind.ROLLED_BACK;
         }

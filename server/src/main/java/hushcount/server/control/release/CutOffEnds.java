@@ -44,9 +44,7 @@ public final class CutOffEnds {
                         .map(was -> day.withCutOff(was.proof()))
                         .orElse(day))
                 .toList();
-        return days.equals(old.days()) || after.topology().roster().level().admitsRelease4()
-                ? after
-                : after.with(old.withDays(old.firstMinute(), days));
+        return days.equals(old.days()) ? after : after.with(old.withDays(old.firstMinute(), days));
     }
 
     /** Never blocks. */

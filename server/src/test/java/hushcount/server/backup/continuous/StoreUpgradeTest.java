@@ -35,17 +35,11 @@ class StoreUpgradeTest {
     }
 
     @Test
-    void aClusterThatIsPutBackPastItsUpgradeIsToldToFinalizeAgain() throws IOException {
+    void aClusterThatIsPutBackPastItsUpgradeMustTakeTheFolderOver() throws IOException {
         ControllerState snapshot = cluster.paper.state;
         finalizeUpgrade();
         cluster.backUp();
         cluster.paper.state = snapshot;
-        assertThatThrownBy(cluster::takeOver).hasMessageContaining("has finalized its upgrade");
-        assertThatThrownBy(cluster::backUp)
-                .isInstanceOf(FolderClaim.TakenException.class)
-                .as("the advice while a takeover is refused")
-                .hasMessageContaining("finalize");
-
         finalizeUpgrade();
         assertThatThrownBy(cluster::backUp)
                 .as("finalizing is no takeover")

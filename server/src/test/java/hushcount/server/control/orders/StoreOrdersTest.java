@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hushcount.fixtures.KnownBug;
+import hushcount.formats.Json;
 import hushcount.formats.Minutes;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.control.PaperCluster;
@@ -29,6 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.node.ObjectNode;
 
 class StoreOrdersTest {
     private static final int FIRST = PaperCluster.FIRST_MINUTE;
@@ -174,8 +176,11 @@ class StoreOrdersTest {
                 copy.topology().tokens(),
                 PaperCluster.START.toEpochMilli());
         ControllerState changed = copy.with(copy.policy().with(SettingsToml.parse(newerSettings), later));
-        return ControllerBackup.of(at(ofBackup, changed), genesis, later.toEpochMilli())
-                .restoreInto(copy, later.toEpochMilli(), null);
+        ObjectNode backup = Json.MAPPER.valueToTree(ControllerBackup.of(changed, genesis, later.toEpochMilli()));
+        if (ofBackup.predatesRelease5()) {
+            assertThat(backup.remove("formerRetention")).isNotNull();
+        }
+        return Json.read(Json.write(backup), ControllerBackup.class).restoreInto(copy, later.toEpochMilli(), null);
     }
 
     @Test
@@ -207,7 +212,7 @@ class StoreOrdersTest {
     }
 
     @Test
-    void noWriterIsLoggedWhileRelease4MayRun() {
+    void noWriterIsNamedBeforeTheStepFromLevel4() {
         cluster.state = cluster.state.withNext(cluster.state.topology().roster().with(Level.FIRST));
         assertThat(orders().nameWriter(Random::new)).isEmpty();
     }
