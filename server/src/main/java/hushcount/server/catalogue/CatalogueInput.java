@@ -146,7 +146,7 @@ public record CatalogueInput(
                             ? ""
                             : dates.read(text)
                                     .orElseThrow(() -> new BadInputException(
-                                            "line %d: \"released\" (%s) must be a date such as 2026-03-06, a month or a year, or fit the pattern of --date-format, such as M/d/yyyy"
+                                            "line %d: \"released\" (%s) must be a date such as 2026-03-06, a month or a year, or fit the pattern of --date-format, such as M/d/yyyy. A time's zone must be an offset or a full name, such as -05:00 or America/New_York"
                                                     .formatted(line, text))));
         }
         return read;

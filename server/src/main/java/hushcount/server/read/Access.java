@@ -36,7 +36,7 @@ public final class Access {
         this.env = env;
         this.releases = releases;
         this.counters = counters;
-        catalogues = new Catalogues(releases, files);
+        catalogues = new Catalogues(env, releases, files);
         charts = new Charts(env, env.maxHeapBytes() / 10);
         recentLookUps = new RecentLookUps(env.maxHeapBytes() / 32);
         fieldValues = new LruCache<>(env.maxHeapBytes() / 256);

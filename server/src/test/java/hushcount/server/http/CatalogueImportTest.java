@@ -83,7 +83,14 @@ class CatalogueImportTest extends WithStagedNode {
                 "2020-03-06 00:00:00-05",
                 "2020-03-06T14:00:00+0900",
                 "2020-03-05T23:00-06:00",
-                "2020-03-06 05:00:00 UTC"
+                "2020-03-06 05:00:00 UTC",
+                "2020-03-06 00:00:00.000 America/New_York",
+                "2020-03-06T00:00-05:00[America/New_York]",
+                "2020-03-06T05:00Z[UTC]",
+                "2020-03-06 05:00:00 +0000 UTC",
+                "2020-03-06 10:45:00 +0545 +0545",
+                "2020/03/06 05:00:00 +0000",
+                "2020/3/5 9:00:00 PM GMT-0800 (Pacific Standard Time)"
             })
     void aTimeOfReleaseIsKeptInUtc(String cell) throws Exception {
         store("", "track,released\nhit," + cell);
@@ -95,6 +102,9 @@ class CatalogueImportTest extends WithStagedNode {
     void aTimeWithoutAnOffsetIsLeftOutWithAWarningUnlessItIsADatabasesMidnight() throws Exception {
         assertThat(warnings("", "track,released\nhit,2020-03-06 00:00:00")).isEmpty();
         assertThat(warnings("", "track,released\nhit,2020-03-06 05:00")).contains("no offset from UTC");
+        assertThat(warnings("", "track,released\nhit,2020/3/6 5:00 PM")).contains("no offset from UTC");
+        assertThat(warnings("?date_format=M/d/yyyy+HH:mm", "track,released\nhit,3/6/2020 17:00")).contains("no offset from UTC");
+        assertThat(warnings("?date_format=M/d/yyyy+h:mm", "track,released\nhit,3/6/2020 5:00")).contains("no offset from UTC");
         assertThat(groups("released")).containsExactly("2020-03-06");
     }
 
@@ -123,6 +133,10 @@ class CatalogueImportTest extends WithStagedNode {
             `` ! track,released|hit,4/26/2024 ! --date-format
             `` ! track,released|hit,06032026 ! --date-format
             `` ! track,released|hit,2026-03-06T25:00Z ! line 2
+            `` ! track,released|hit,2026-03-06 12:00 CST ! an offset or a full name
+            `` ! track,released|hit,2026-03-06 12:00 America/Gotham ! an offset or a full name
+            `` ! track,released|hit,2026-03-06 12:00 or later ! an offset or a full name
+            ?date_format=M/d/yyyy+HH:mm+z ! track,released|hit,3/6/2026 12:00 IST ! an offset or a full name
             `` ! track,artist,artist_id|hit,Ada; Bo,a1 ! one id for each artist
             ?date_format=d/M/yyyy ! track,released|hit,4/26/2024 ! line 2
             ?date_format=M/d/yy ! track,released|hit,4/26/99 ! four digits
@@ -153,6 +167,12 @@ class CatalogueImportTest extends WithStagedNode {
         "'',0000-00-00,''",
         "?date_format=M/d/yyyy,4/26/2024,2024-04-26",
         "?date_format=M/d/yyyy,1999,1999",
+        "'',0000-00-00 00:00:00,''",
+        "'',2024-11-03 01:30 America/New_York,2024-11-03T06:30Z",
+        "?date_format=M/d/yyyy,2024-04-26T05:00Z,2024-04-26T05:00Z",
+        "?date_format=M/d/yyyy+HH:mm+VV,4/26/2024 12:00 America/New_York,2024-04-26T16:00Z",
+        "?date_format=M/d/yyyy+h:mm+a+xx,4/26/2024 5:00 PM -0400,2024-04-26T21:00Z",
+        "?date_format=M/d/yyyy+HH:mm+z,4/26/2024 12:00 UTC,2024-04-26T12:00Z",
     })
     void releaseDatesAreReadAsDatabasesAndSpreadsheetsWriteThem(String query, String text, String date)
             throws Exception {

@@ -228,14 +228,22 @@ class CatalogueTest extends WithStagedNode {
     }
 
     @Test
-    void aNodeThatLacksTheNewestAnswersFromTheOneBeforeAndNeverWithoutNames() throws Exception {
-        node.catalogue.name("on its way");
+    void aNodeThatLacksTheNewestNeverAnswersFromTheOneBefore() throws Exception {
         assertThat(cells(node.get("/v1/top?n=1"), "artist")).containsExactly("Ada; Bo");
 
+        node.catalogue.name("on its way");
+
+        assertThat(node.get("/v1/top?n=1").refusal()).startsWith("503").contains("no copy of the catalogue");
+        assertThat(node.get("/v1/counts?" + HIT).status()).isEqualTo(503);
         node.post("operator", "/v1/catalogue/remove", "application/json", "{}");
         assertThat(node.get("/v1/counts?" + HIT).json().has("title")).isFalse();
-        node.catalogue.name("on its way");
-        assertThat(node.get("/v1/top").refusal()).startsWith("503");
+    }
+
+    @Test
+    void aReadWaitsForACopyThatIsOnItsWay() throws Exception {
+        node.catalogue.arriveLate();
+
+        assertThat(cells(node.get("/v1/top?n=1"), "artist")).containsExactly("Ada; Bo");
     }
 
     private StagedNode.Answer store(String query, String body) throws Exception {

@@ -160,7 +160,7 @@ public final class Editions {
     }
 
     private static Standing standingBy(KeyJudge judge, Map<String, String> key) {
-        if (judge.edition()
+        if (judge.tellsItsOwner(key) && judge.edition()
                 .filter(edition -> !edition.hasRowWith(key, detailsOf(key)))
                 .isPresent()) {
             return Standing.EMPTY;
