@@ -366,7 +366,8 @@ class CatalogueRollupsIT {
 
     @Test
     void aLabelsTokenReadsOnlyItsOwnRows() {
-        assertThat(rows(harbour.read("/v1/top?key=artist").require(), "artist_id")).isEmpty();
+        assertThat(rows(harbour.read("/v1/top?key=artist").require(), "artist_id"))
+                .isEmpty();
         assertThat(rows(harbour.read("/v1/top?key=label").require(), "label")).containsExactly("Harbour 600");
         assertThat(harbour.read("/v1/counts?artist=Bo").require().required("count"))
                 .as("her track at the label, without her namesake's")

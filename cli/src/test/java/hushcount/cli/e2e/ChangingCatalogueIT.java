@@ -170,7 +170,8 @@ class ChangingCatalogueIT {
                         .findValuesAsString("artist"))
                 .isEmpty();
         for (String artist : List.of("Ada", "Bo", "Cy")) {
-            JsonNode sum = harbour.read("/v1/counts?region=US&minute=2026-03-06&artist=" + artist).require();
+            JsonNode sum = harbour.read("/v1/counts?region=US&minute=2026-03-06&artist=" + artist)
+                    .require();
             assertThat(sum.required("count").asInt()).as(artist).isEqualTo(FANS);
             assertThat(sum.has("keys")).as("%s is read by her tracks", artist).isTrue();
         }

@@ -86,10 +86,14 @@ final class ReleaseDates {
             if (pattern != null && fits(pattern, text)) {
                 return readBy(pattern, text);
             }
-            if (timed.matches() && (pattern == null || (timed.group("date").contains("-") && !timed.group("zone").isEmpty()))) {
+            if (timed.matches()
+                    && (pattern == null
+                            || (timed.group("date").contains("-")
+                                    && !timed.group("zone").isEmpty()))) {
                 return readTimed(timed);
             }
-            // Files with a pattern have bare years too. A full date in another order than the pattern's would be a guess.
+            // Files with a pattern have bare years too. A full date in another order than the pattern's would be a
+            // guess.
             return pattern == null || text.matches("[0-9]{4}") ? readYearFirst(text) : Optional.empty();
         } catch (DateTimeException e) {
             return Optional.empty();
@@ -125,7 +129,8 @@ final class ReleaseDates {
         int hour = Integer.parseInt(timed.group("hour"));
         String half = timed.group("half");
         if (half != null) {
-            hour = ChronoField.CLOCK_HOUR_OF_AMPM.checkValidIntValue(hour) % 12 + (half.equalsIgnoreCase("PM") ? 12 : 0);
+            hour = ChronoField.CLOCK_HOUR_OF_AMPM.checkValidIntValue(hour) % 12
+                    + (half.equalsIgnoreCase("PM") ? 12 : 0);
         }
         LocalTime time = LocalTime.of(hour, Integer.parseInt(timed.group("minute")));
         Optional<String> date = readYearFirst(timed.group("date"));
@@ -154,7 +159,8 @@ final class ReleaseDates {
 
     /** Of a time that comes twice as the clocks go back, it takes the later, so that no record is shown early. */
     private static String inUtc(LocalDate date, LocalTime time, ZoneId zone) {
-        long second = ZonedDateTime.of(date, time, zone).withLaterOffsetAtOverlap().toEpochSecond();
+        long second =
+                ZonedDateTime.of(date, time, zone).withLaterOffsetAtOverlap().toEpochSecond();
         return WatchList.timeOf(Math.floorDiv(second, 60));
     }
 

@@ -103,8 +103,10 @@ class CatalogueImportTest extends WithStagedNode {
         assertThat(warnings("", "track,released\nhit,2020-03-06 00:00:00")).isEmpty();
         assertThat(warnings("", "track,released\nhit,2020-03-06 05:00")).contains("no offset from UTC");
         assertThat(warnings("", "track,released\nhit,2020/3/6 5:00 PM")).contains("no offset from UTC");
-        assertThat(warnings("?date_format=M/d/yyyy+HH:mm", "track,released\nhit,3/6/2020 17:00")).contains("no offset from UTC");
-        assertThat(warnings("?date_format=M/d/yyyy+h:mm", "track,released\nhit,3/6/2020 5:00")).contains("no offset from UTC");
+        assertThat(warnings("?date_format=M/d/yyyy+HH:mm", "track,released\nhit,3/6/2020 17:00"))
+                .contains("no offset from UTC");
+        assertThat(warnings("?date_format=M/d/yyyy+h:mm", "track,released\nhit,3/6/2020 5:00"))
+                .contains("no offset from UTC");
         assertThat(groups("released")).containsExactly("2020-03-06");
     }
 

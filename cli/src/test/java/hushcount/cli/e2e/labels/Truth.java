@@ -117,7 +117,8 @@ record Truth(
         String column = fields.getFirst();
         List<Entry> edition = days.get(minute.truncatedTo(DAYS)).edition;
         return edition.stream()
-                .filter(entry -> seesRollup(fields) && sees(entry) && stored.getLast().contains(entry))
+                .filter(entry ->
+                        seesRollup(fields) && sees(entry) && stored.getLast().contains(entry))
                 .map(entry -> entry.get(column))
                 .filter(name -> label.isEmpty()
                         || edition.stream()
