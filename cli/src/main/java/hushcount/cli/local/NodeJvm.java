@@ -2,11 +2,13 @@ package hushcount.cli.local;
 
 import hushcount.env.Environment;
 import java.io.File;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Collectors;
 
 /** The command that runs a node on this JVM's class path. It never goes through the launcher, which might rebuild. */
@@ -30,10 +32,16 @@ final class NodeJvm {
         Arrays.stream(System.getenv().getOrDefault("HUSHCOUNT_JAVA_OPTS", "").split("\\s+"))
                 .filter(option -> !option.isEmpty())
                 .forEach(command::add);
+        cache().filter(Files::exists).ifPresent(cache -> command.add("-XX:AOTCache=" + cache));
         command.addAll(List.of("-cp", classPath()));
         command.addAll(javaOptions);
         command.addAll(List.of("hushcount.cli.Main", "node", "--dir", nodeDirectory.toString()));
         return List.copyOf(command);
+    }
+
+    /** Where {@code train} keeps its cache. The launcher names it after the program and the JDK that it fits. */
+    static Optional<Path> cache() {
+        return Optional.ofNullable(System.getProperty("hushcount.node.cache")).map(Path::of);
     }
 
     /** With less than twice its heap a node would refuse every event, so very many nodes do overbook the machine. */
