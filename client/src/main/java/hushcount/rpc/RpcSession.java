@@ -36,6 +36,7 @@ final class RpcSession implements FrameInput.Receiver {
     private record Call(Frame request, long deadlineNanos, CompletableFuture<byte[]> answer) {}
 
     private final String peer;
+    private final Runnable whenBroken;
     private final Map<Integer, Call> calls = new LinkedHashMap<>();
     private int lastId;
     private long bytesInFlight;
@@ -48,12 +49,13 @@ final class RpcSession implements FrameInput.Receiver {
     private @Nullable RpcException failure;
     private long failedNanos;
 
-    private RpcSession(String peer) {
+    private RpcSession(String peer, Runnable whenBroken) {
+        this.whenBroken = whenBroken;
         this.peer = peer;
     }
 
-    static RpcSession start(InetSocketAddress address, @Nullable SSLContext tls, PeerRules rules, String token) {
-        RpcSession session = new RpcSession(address.getHostString() + ":" + address.getPort());
+    static RpcSession start(InetSocketAddress address, @Nullable SSLContext tls, PeerRules rules, String token, Runnable whenBroken) {
+        RpcSession session = new RpcSession(address.getHostString() + ":" + address.getPort(), whenBroken);
         Environment.SYSTEM.spawn(() -> session.connect(address, tls, rules, token));
         return session;
     }
@@ -296,6 +298,7 @@ final class RpcSession implements FrameInput.Receiver {
         }
         if (link != null) {
             link.close(cause);
+            whenBroken.run();
         }
         unanswered.forEach(call -> call.answer.completeExceptionally(error));
     }
