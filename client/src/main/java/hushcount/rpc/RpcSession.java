@@ -54,7 +54,8 @@ final class RpcSession implements FrameInput.Receiver {
         this.peer = peer;
     }
 
-    static RpcSession start(InetSocketAddress address, @Nullable SSLContext tls, PeerRules rules, String token, Runnable whenBroken) {
+    static RpcSession start(
+            InetSocketAddress address, @Nullable SSLContext tls, PeerRules rules, String token, Runnable whenBroken) {
         RpcSession session = new RpcSession(address.getHostString() + ":" + address.getPort(), whenBroken);
         Environment.SYSTEM.spawn(() -> session.connect(address, tls, rules, token));
         return session;
@@ -258,13 +259,14 @@ final class RpcSession implements FrameInput.Receiver {
         return open != null && open.progressNanos() - nanos > 0;
     }
 
+    @SuppressWarnings("FutureReturnValueIgnored") // Nothing cancels the ping's judgement.
     private void pingIfSilent(long now) {
         boolean silent = !heardSince(unansweredSinceNanos) && now - unansweredSinceNanos >= SILENCE_BEFORE_PING_NANOS;
         if (link != null && silent && !pinging) {
             pinging = true;
             link.enqueue(Frame.of(Frame.PING, 0, ""));
             Link pinged = link;
-            var unused = Timers.after(PING_NANOS, () -> judgePing(pinged, now));
+            Timers.after(PING_NANOS, () -> judgePing(pinged, now));
         }
     }
 

@@ -58,7 +58,8 @@ final class Backlog {
         return !closed
                 && total <= MOST_BYTES
                 && (parts.isEmpty()
-                        || (total <= usualBytes.getAsInt() && nowNanos - parts.getFirst().arrivalNanos < LONG_WAIT_NANOS)
+                        || (total <= usualBytes.getAsInt()
+                                && nowNanos - parts.getFirst().arrivalNanos < LONG_WAIT_NANOS)
                         || batch.size() < lightBytes());
     }
 

@@ -39,7 +39,13 @@ final class Pass {
     }
 
     Suspects suspectsOf(int day) {
-        return byDay.computeIfAbsent(day, _ -> new Suspects(() -> from.reading.slots(day).stream().map(SlotInfo::range).toList(), limits.idsInLookUp()));
+        return byDay.computeIfAbsent(
+                day,
+                _ -> new Suspects(
+                        () -> from.reading.slots(day).stream()
+                                .map(SlotInfo::range)
+                                .toList(),
+                        limits.idsInLookUp()));
     }
 
     void lookUp(Runnable whenDone) {

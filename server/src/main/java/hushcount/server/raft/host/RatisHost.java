@@ -94,7 +94,10 @@ public final class RatisHost implements RaftHost {
         Detour.serve(peers, tuning);
         peers.whenBroken(node -> pool.execute(() -> replicas.values().stream()
                 .map(RatisReplica::supervisor)
-                .forEach(supervisor -> supervisor.run().ifPresent(run -> run.earlyElection().suspect(node, supervisor.view().members())))));
+                .forEach(supervisor -> supervisor
+                        .run()
+                        .ifPresent(run -> run.earlyElection()
+                                .suspect(node, supervisor.view().members())))));
         copier.serve(SnapshotFetcher.KIND, name -> replica(Long.parseLong(name)).offerSnapshot());
         copier.serve(
                 SnapshotFetcher.DOUBTED_KIND,

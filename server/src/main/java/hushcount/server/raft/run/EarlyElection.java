@@ -36,17 +36,22 @@ public final class EarlyElection {
         }
         GroupLink link = parts.link();
         long term = run.term();
-        // The first leaves the others a moment to forget the leader too. Its log may be too short to win, so they follow in turn.
-        int place = members.stream().filter(member -> !member.equals(node)).toList().indexOf(link.self());
+        // The first leaves the others a moment to forget the leader too. Its log may be too short to win, so they
+        // follow in turn.
+        int place =
+                members.stream().filter(member -> !member.equals(node)).toList().indexOf(link.self());
         Duration heartbeat = link.tuning().heartbeat();
         Duration wait = heartbeat.dividedBy(4).plus(heartbeat.multipliedBy(2L * place));
-        var _ = link.reaches(node).thenAcceptAsync(
-                isAlive -> {
-                    if (!isAlive && forgetLeaderOf(term) && place >= 0) {
-                        Environment.SYSTEM.after(wait).execute(() -> parts.pool().execute(() -> standAfter(term)));
-                    }
-                },
-                parts.pool());
+        var _ = link.reaches(node)
+                .thenAcceptAsync(
+                        isAlive -> {
+                            if (!isAlive && forgetLeaderOf(term) && place >= 0) {
+                                Environment.SYSTEM
+                                        .after(wait)
+                                        .execute(() -> parts.pool().execute(() -> standAfter(term)));
+                            }
+                        },
+                        parts.pool());
     }
 
     private boolean forgetLeaderOf(long term) {

@@ -221,7 +221,9 @@ final class RatisInjector {
                 Object role = field(division, "role").get(division);
                 var follower = (Optional<?>) method(role, "getFollowerState").invoke(role);
                 if (follower.isPresent()
-                        && method(follower.get(), "getOutstandingOp").invoke(follower.get()).equals(0)) {
+                        && method(follower.get(), "getOutstandingOp")
+                                .invoke(follower.get())
+                                .equals(0)) {
                     method(division, "changeToCandidate", boolean.class).invoke(division, false);
                 }
             }

@@ -148,7 +148,8 @@ class SlowFollowersTest {
                                 ? Map.of("prompt", new FollowerLag(loggedBytes, 0))
                                 : Map.of(
                                         "slow", new FollowerLag(doneBytes, loggedBytes - doneBytes),
-                                        "prompt", new FollowerLag(loggedBytes, 0)), canBeReplaced);
+                                        "prompt", new FollowerLag(loggedBytes, 0)),
+                        canBeReplaced);
             }
             if (followers.admit(BATCH_BYTES)) {
                 admitted++;

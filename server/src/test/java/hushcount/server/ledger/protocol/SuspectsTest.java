@@ -27,8 +27,7 @@ class SuspectsTest {
             history.feed(files, DAY, 0, history.size());
             try (Reading reading = files.reading()) {
                 var suspects = new Suspects(
-                        () -> reading.slots(DAY).stream().map(SlotInfo::range).toList(),
-                        Limits.DEFAULT.idsInLookUp());
+                        () -> reading.slots(DAY).stream().map(SlotInfo::range).toList(), Limits.DEFAULT.idsInLookUp());
                 for (int event = 0; event < resent.length; event++) {
                     int effect = resent[event];
                     suspects.add(event, all.listenerHash(effect), all.listenerTag(effect), all.id(effect));

@@ -96,7 +96,13 @@ class PreVoteTest {
     void aFollowerWhoseLeadersConnectionBreaksStandsWithoutWaitingForItsTimer() {
         group.stop("a", "b", "c");
         GroupLink leader = linkOf("a");
-        group.node("d").host().open(group.id, List.of("a", "d", "b", "c"), true, group.node("d").machine());
+        group.node("d")
+                .host()
+                .open(
+                        group.id,
+                        List.of("a", "d", "b", "c"),
+                        true,
+                        group.node("d").machine());
         lead(leader, "d");
         var rounds = new AtomicInteger();
         linkOf("b").peers().register(GroupLink.Method.VOTE.number, _ -> {
