@@ -88,6 +88,8 @@ public final class Main {
 
     public static void main(String[] args) {
         System.setOut(new PrintStream(StandardOutput.STREAM, true, UTF_8));
+        // The client's warnings go through the JDK's logging, which would add a line with its class and method.
+        System.setProperty("java.util.logging.SimpleFormatter.format", "%5$s%6$s%n");
         CommandLine root = commandLine(args);
         int code = root.execute(args);
         for (CommandLine command : root.getSubcommands().values()) {

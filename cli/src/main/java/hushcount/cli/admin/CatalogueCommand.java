@@ -1,5 +1,7 @@
 package hushcount.cli.admin;
 
+import hushcount.cli.send.CsvOptions;
+import picocli.CommandLine.Mixin;
 import hushcount.cli.api.Api;
 import hushcount.cli.api.CatalogueUpload;
 import hushcount.cli.api.Failure;
@@ -54,7 +56,7 @@ final class CatalogueCommand {
                             names = "--split",
                             paramLabel = "COLUMN=SEPARATOR",
                             description =
-                                    "What stands between several names in one cell, such as 'artist=, '. With nothing after the = no cell is split (default: '; ' in artist, label and released).")
+                                    "What stands between several names in one cell, such as 'artist=, '. [] reads cells such as {Ada} and [Ada] as lists. With nothing after the = no cell is split (default: '; ' in artist, label and released).")
                     @Nullable
                     List<String> separators,
             @Option(
@@ -64,7 +66,8 @@ final class CatalogueCommand {
                     @Nullable
                     String dateFormat,
             @Option(names = "--keep-spaces", description = "Spaces around a track's id are part of it.")
-                    boolean keepsSpaces)
+                    boolean keepsSpaces,
+@Mixin CsvOptions csv)
             throws IOException {
         Map<String, String> query = new LinkedHashMap<>(FieldNames.parse(names == null ? List.of() : names));
         if (field != null) {
@@ -85,6 +88,7 @@ final class CatalogueCommand {
         if (keepsSpaces) {
             query.put("_keep_spaces", "true");
         }
+        csv.forQuery().ifPresent(habits -> query.put("_csv", habits));
         print(CatalogueUpload.send(api(), file, query));
     }
 

@@ -2,6 +2,7 @@ package hushcount.cli.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.Collections;
 import hushcount.formats.Json;
 import hushcount.rpc.TrustedCertificates;
 import hushcount.server.admin.AdminRequest;
@@ -267,12 +268,12 @@ public final class Api {
         }
     }
 
-    /** One step of a sign-on, at any node. */
-    public JsonNode signOn(String step, Map<String, String> parameters) {
+    /** One step of a sign-on, at any node. Each try reaches the provider, so tries are at least the pause apart. */
+    public JsonNode signOn(String step, Map<String, String> parameters, Duration pause) {
         HttpRequest.Builder request = request()
                 .header("Hushcount-Sign-On", withQuery("", parameters).replaceFirst("^\\?", ""))
                 .POST(BodyPublishers.noBody());
-        return whole(patiently("/v1/sign-on/" + step, request, READ_PATIENCE)).require();
+        return whole(patiently("/v1/sign-on/" + step, request, READ_PATIENCE, pause)).require();
     }
 
     /** Posts a file, and waits out a failover like {@link #admin}. */
@@ -315,16 +316,21 @@ public final class Api {
     }
 
     private HttpResponse<InputStream> patiently(String path, HttpRequest.Builder request, Duration patience) {
+        return patiently(path, request, patience, RETRY_PAUSE);
+    }
+
+    private HttpResponse<InputStream> patiently(
+            String path, HttpRequest.Builder request, Duration patience, Duration leastPause) {
         Deadline deadline = Deadline.after(patience);
         while (true) {
-            Duration pause = RETRY_PAUSE;
+            Duration pause = leastPause;
             try {
                 HttpResponse<InputStream> response = exchange(path, request, true);
                 if (!asksToRetry(response.statusCode()) || deadline.passed()) {
                     return response;
                 }
                 whole(response);
-                pause = pauseAfter(response);
+                pause = Collections.max(List.of(leastPause, pauseAfter(response)));
             } catch (Failure e) {
                 // With no node running at all there is no cause, and no failover to wait for.
                 if (!e.mayPass() || e.getCause() == null || deadline.passed()) {

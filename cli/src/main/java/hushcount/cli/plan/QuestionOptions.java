@@ -1,5 +1,6 @@
 package hushcount.cli.plan;
 
+import java.util.Set;
 import hushcount.cli.api.Failure;
 import hushcount.cli.send.FileSource;
 import hushcount.cli.send.Row;
@@ -117,7 +118,7 @@ final class QuestionOptions {
         try {
             try (InputStream in = new FileSource(source).open();
                     CatalogueWriter writer = new CatalogueWriter(file, mainKey.getFirst())) {
-                new CatalogueInput(mainKey.getFirst(), details, Map.of(), Map.of(), null, false)
+                new CatalogueInput(mainKey.getFirst(), details, Map.of(), Map.of(), null, false, Set.of())
                         .copy(in, writer)
                         .forEach(System.err::println);
                 writer.finish();

@@ -1,5 +1,6 @@
 package hushcount.cli.read;
 
+import hushcount.cli.send.CsvOptions;
 import hushcount.cli.api.Api;
 import hushcount.cli.api.Failure;
 import hushcount.cli.send.FieldNames;
@@ -31,7 +32,7 @@ import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** An analyst's own file of keys. */
-final class KeyFile {
+final class KeyFile extends CsvOptions {
     private static final int MOST_KEYS = 250_000;
 
     @Option(
@@ -102,7 +103,7 @@ final class KeyFile {
             optional.add(item);
         }
         EventLayout layout = EventLayout.ofFields(
-                read, optional, renamed, field -> RowLayout.fieldColumn(field).name());
+                read, optional, renamed, field -> RowLayout.fieldColumn(field).name()).withHabits(habits());
         Consumer<KeyRecords> check = record -> AmbiguousKeys.refuseJoinedCells(record, read, joinable, item);
         List<String> labels =
                 columns.stream().filter(column -> !keyFields.contains(column)).toList();

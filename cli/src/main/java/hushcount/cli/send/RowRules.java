@@ -2,6 +2,7 @@ package hushcount.cli.send;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import hushcount.formats.input.AlteredIds;
 import hushcount.cli.api.Failure;
 import hushcount.formats.input.EventLayout;
 import hushcount.formats.input.EventReader;
@@ -24,6 +25,7 @@ public final class RowRules {
     private final boolean followsCluster;
     private final Supplier<List<String>> needed;
     private final IntFunction<Optional<List<String>>> fieldsOfDay;
+    private final AlteredIds alteredIds = new AlteredIds(System.err::println);
     private final Map<List<String>, EventLayout> layouts = new ConcurrentHashMap<>();
 
     /**
@@ -89,6 +91,7 @@ public final class RowRules {
         if (row.problem() != null) {
             return;
         }
+        alteredIds.note(event);
         if (readIds && options.idsFromContent) {
             ContentIds.give(row, fieldsOfDay, field -> valueOf(field, origin, raw.get()));
         } else if (origin.id != null) {

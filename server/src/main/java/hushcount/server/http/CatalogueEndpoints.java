@@ -1,5 +1,6 @@
 package hushcount.server.http;
 
+import hushcount.formats.input.CsvHabit;
 import hushcount.privacy.Parameters;
 import hushcount.server.admin.Refusal;
 import hushcount.server.admin.Ticket;
@@ -80,7 +81,8 @@ record CatalogueEndpoints(Releases releases, Access access, CatalogueStore store
         }
         String dateFormat = query.option("date_format");
         boolean keepsSpaces = query.flag("keep_spaces");
-        CatalogueInput input = new CatalogueInput(field, details, query.fields(), separators, dateFormat, keepsSpaces);
+        Set<CsvHabit> habits = CsvHabits.of(query);
+        CatalogueInput input = new CatalogueInput(field, details, query.fields(), separators, dateFormat, keepsSpaces, habits);
         List<String> warnings = new ArrayList<>();
         InputStream body = exchange.body(MOST_BODY_MEBIBYTES, 0);
         store.store(exchange.bearer().name(), null, ticket, file -> {

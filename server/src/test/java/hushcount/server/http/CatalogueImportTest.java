@@ -20,6 +20,12 @@ class CatalogueImportTest extends WithStagedNode {
             `` ! {"track":"hit","artist":["Ada",null," Bo"]}
             `` ! track,artist/hit,"[""Ada"", ""Bo""]"
             ?split_artist=, ! track,artist/hit,"Ada, Bo"
+            `` ! track,artist/hit,"['Ada', 'Bo']"
+            `` ! track,artist/hit,['Ada' 'Bo']
+            `` ! track,artist/hit,"('Ada', None, 'Bo',)"
+            `` ! track,artist/hit,"c(""Ada"", ""Bo"")"
+            ?split_artist=,%20 ! track,artist/hit,"['Ada', 'Bo']"
+            ?split_artist=%5B%5D ! track,artist/hit,"{Ada,Bo}"
             ?artist=names&split_artist=%7C ! [{"track":" hit ","names":"Ada|Bo"}]
             """)
     void aCellMayListSeveralArtists(String query, String file) throws Exception {
@@ -45,6 +51,50 @@ class CatalogueImportTest extends WithStagedNode {
 
         assertThat(node.get(export).text()).isEqualTo(before);
         assertThat(node.get("/v1/top?group_by=artist").text()).isEqualTo(sums);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '!', quoteCharacter = '`', textBlock = """
+            ['Ada'] ! ["D'Arcy", 'Tyler, The Creator', 'Zo\\xeb']
+            ['Ada'] ! ['D\\'Arcy','Tyler, The Creator','Zoë']
+            {Ada} ! {D'Arcy,NULL,"Tyler, The Creator",Zoë}
+            [Ada] ! ['D\\'Arcy', 'Tyler, The Creator', Zoë]
+            """)
+    void listsAreReadAsPandasClickHousePostgresqlAndDuckDbPrintThem(String solo, String trio) throws Exception {
+        String file = "track,artist\nhit," + solo + "\nhit,\"" + trio.replace("\"", "\"\"") + "\"";
+
+        assertThat(warnings("", file)).isEmpty();
+        assertThat(groups("artist")).containsExactlyInAnyOrder("Ada", "D'Arcy", "Tyler, The Creator", "Zoë");
+    }
+
+    @Test
+    void aNameInBracketsAmongOthersStaysANameWithAWarning() throws Exception {
+        assertThat(warnings("", "track,artist\nhit,[unknown]\nhit,Ada")).contains("[unknown]", "'artist=[]'");
+        assertThat(groups("artist")).containsExactlyInAnyOrder("[unknown]", "Ada");
+        assertThat(warnings("", "track,artist\nhit,\"[{'name': 'Ada'}]\"")).contains("export their names alone");
+        assertThat(warnings("", "track,album\nhit,['Low Tide']")).contains("'album=[]'");
+    }
+
+    @Test
+    void aColumnThatSeemedToHoldListsMustGoOnSo() throws Exception {
+        String lists = IntStream.range(0, 300).mapToObj(n -> "t,{a" + n + "}\n").collect(Collectors.joining());
+
+        assertThat(store("", "track,artist\n" + lists + "hit,Ada").refusal()).contains("line 302", "no list");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '!', quoteCharacter = '`', textBlock = """
+            track,artist_id|hit,77.0 ! restore ! artist_id ! 77
+            track,artist|hit,'+44 ! restore ! artist ! +44
+            track\tartist|hit\tD\\'Arcy ! backslashes ! artist ! D'Arcy
+            track,title|hit,"12\\" Mix" ! backslash-quotes ! title ! 12" Mix
+            track,title|hit,2.0,| ! spare-separator ! title ! 2.0
+            """)
+    void whatAnExportChangedIsRefusedUntilItsHabitIsNamed(String file, String habit, String column, String real)
+            throws Exception {
+        assertThat(store("", file.replace('|', '\n')).refusal()).contains("--csv " + habit);
+        assertThat(warnings("?csv=" + habit, file.replace('|', '\n'))).isEmpty();
+        assertThat(groups(column)).containsExactly(real);
     }
 
     @Test

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import com.nimbusds.jwt.PlainJWT;
 import hushcount.server.admin.Refusal;
 import hushcount.server.http.signon.Providers;
@@ -119,9 +121,10 @@ class SignOnTest extends WithStagedNode {
         assertThat(finish("nonce=mine").json().get("detail").asString()).contains("no claim named groups");
     }
 
-    @Test
-    void aDeviceIsToldToSlowDown() throws Exception {
-        provider.serve("/token", 400, Map.of("error", "slow_down"));
+    @ParameterizedTest
+    @CsvSource({"400,slow_down", "429,slow_down", "429,too_many_requests"})
+    void aDeviceIsToldToSlowDown(int status, String error) throws Exception {
+        provider.serve("/token", status, Map.of("error", error));
 
         assertThat(step("finish-device", "device_code=d")
                         .json()
