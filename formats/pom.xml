@@ -29,6 +29,16 @@
         </exclusion>
       </exclusions>
     </dependency>
+    <!-- Parquet's codecs in plain Java. Its library brings this version too. -->
+    <dependency>
+      <groupId>io.airlift</groupId>
+      <artifactId>aircompressor</artifactId>
+      <version>2.0.3</version>
+    </dependency>
+    <dependency>
+      <groupId>org.duckdb</groupId>
+      <artifactId>duckdb_jdbc</artifactId>
+    </dependency>
     <dependency>
       <groupId>hushcount</groupId>
       <artifactId>hushcount-fixtures</artifactId>

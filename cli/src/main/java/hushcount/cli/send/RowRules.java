@@ -76,6 +76,11 @@ public final class RowRules {
         return needed.get();
     }
 
+    /** The input's names for all that will be read, or none if that is not known yet. */
+    List<String> namesEverRead() {
+        return followsCluster ? List.of() : layout(fields()).sources();
+    }
+
     EventReader.@Nullable Format format() {
         return options.format;
     }

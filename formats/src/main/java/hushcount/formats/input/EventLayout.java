@@ -215,7 +215,7 @@ public final class EventLayout {
     }
 
     /** The distinct names that are read. */
-    List<String> sources() {
+    public List<String> sources() {
         return sources;
     }
 
