@@ -37,7 +37,7 @@ final class CatalogueCommand {
             @Parameters(
                             paramLabel = "FILE",
                             description =
-                                    "CSV with a header, NDJSON or JSON, perhaps in gzip. A record has track, and any"
+                                    "CSV with a header, NDJSON or JSON, perhaps in gzip, or Parquet. A record has track, and any"
                                             + " of title, artist, album, label and released. Write two artists as 'Ada; Bo', as a JSON array, or in a record each.")
                     Path file,
             @Option(
@@ -62,7 +62,7 @@ final class CatalogueCommand {
             @Option(
                             names = "--date-format",
                             paramLabel = "PATTERN",
-                            description = "For release dates that do not start with their year, such as M/d/yyyy.")
+                            description = "For release dates that do not start with their year, such as M/d/yyyy or 'M/d/yy from 1940'.")
                     @Nullable
                     String dateFormat,
             @Option(names = "--keep-spaces", description = "Spaces around a track's id are part of it.")

@@ -39,7 +39,7 @@ final class KeyFile extends CsvOptions {
             names = "--catalogue",
             paramLabel = "FILE",
             required = true,
-            description = "CSV with a header, NDJSON or JSON: a record for each key, up to 250,000.")
+            description = "CSV with a header, NDJSON, JSON or Parquet: a record for each key, up to 250,000.")
     Path file = Path.of("");
 
     @Option(

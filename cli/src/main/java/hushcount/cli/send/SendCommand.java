@@ -28,7 +28,7 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "send",
         header = "Send events, and retry until each has a verdict.",
-        description = "Reads NDJSON, a JSON array or CSV with a header, plain or gzipped. An event has event_id, user,"
+        description = "Reads NDJSON, a JSON array or CSV with a header, plain or gzipped, or Parquet. An event has event_id, user,"
                 + " time and the key's fields. Sending a file again is safe: what was counted comes back as a"
                 + " duplicate. Needs an ingest token.",
         exitCodeListHeading = "%nExit codes:%n",

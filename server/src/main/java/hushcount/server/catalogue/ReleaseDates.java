@@ -1,5 +1,6 @@
 package hushcount.server.catalogue;
 
+import hushcount.formats.input.TimeFormat;
 import hushcount.privacy.WatchList;
 import hushcount.server.admin.Refusal;
 import java.text.ParsePosition;
@@ -33,6 +34,8 @@ final class ReleaseDates {
     /** It is of the last century, so that a pattern with a year of two digits fails to read it back. */
     private static final LocalDate SAMPLE = LocalDate.of(1999, 3, 24);
 
+    private static final Pattern WITH_FIRST_YEAR = Pattern.compile("([^y]*)yy([^y]*) from ([12][0-9]{3})");
+
     private static final Pattern TIMED = Pattern.compile(
             "(?<date>[0-9]{4}[-/.0-9]*)[T ](?<hour>[0-9]{1,2}):(?<minute>[0-9]{2})(?::[0-9]{2}(?:[.,][0-9]+)?)?"
                     + "(?:\\h?(?<half>[AP]M)\\b)?\\h?(?<zone>.*)",
@@ -57,14 +60,22 @@ final class ReleaseDates {
 
     private static DateTimeFormatter formatter(String pattern) {
         try {
-            DateTimeFormatter formatter = new DateTimeFormatterBuilder()
-                    .parseCaseInsensitive()
-                    .appendPattern(pattern)
+            DateTimeFormatterBuilder builder = new DateTimeFormatterBuilder().parseCaseInsensitive();
+            Matcher century = WITH_FIRST_YEAR.matcher(pattern);
+            LocalDate sample = century.matches() ? SAMPLE.withYear(Integer.parseInt(century.group(3))) : SAMPLE;
+            if (century.matches()) {
+                builder.appendPattern(TimeFormat.inPlainSpelling(century.group(1)))
+                        .appendValueReduced(ChronoField.YEAR_OF_ERA, 2, 2, sample.getYear())
+                        .appendPattern(TimeFormat.inPlainSpelling(century.group(2)));
+            } else {
+                builder.appendPattern(TimeFormat.inPlainSpelling(pattern));
+            }
+            DateTimeFormatter formatter = builder
                     .parseDefaulting(ChronoField.ERA, 1)
                     .toFormatter(Locale.US)
                     .withResolverStyle(ResolverStyle.STRICT);
-            if (LocalDate.parse(formatter.format(SAMPLE.atStartOfDay(ZoneOffset.UTC)), formatter)
-                    .equals(SAMPLE)) {
+            if (LocalDate.parse(formatter.format(sample.atStartOfDay(ZoneOffset.UTC)), formatter)
+                    .equals(sample)) {
                 return formatter;
             }
         } catch (IllegalArgumentException | DateTimeException e) {
@@ -72,7 +83,7 @@ final class ReleaseDates {
         }
         throw new Refusal(
                 400,
-                "The date format '%s' does not give a day, a month and a year of four digits. Write it as in M/d/yyyy, and mind the case."
+                "The date format '%s' does not give a day, a month and a year of four digits. Write it as in M/d/yyyy, and mind the case. For two digits, name the earliest year, as in 'M/d/yy from 1940'."
                         .formatted(pattern));
     }
 
@@ -83,8 +94,8 @@ final class ReleaseDates {
     Optional<String> read(String text) {
         try {
             Matcher timed = TIMED.matcher(text);
-            if (pattern != null && fits(pattern, text)) {
-                return readBy(pattern, text);
+            if (pattern != null && fits(pattern, TimeFormat.inPlainSpelling(text))) {
+                return readBy(pattern, TimeFormat.inPlainSpelling(text));
             }
             if (timed.matches()
                     && (pattern == null

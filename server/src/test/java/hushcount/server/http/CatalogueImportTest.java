@@ -212,6 +212,9 @@ class CatalogueImportTest extends WithStagedNode {
     @ParameterizedTest
     @CsvSource({
         "'',20260306,2026-03-06",
+        "?date_format=M/d/yy%20from%201940,10/26/85,1985-10-26",
+        "?date_format=M/d/yy%20from%201940,10/26/19,2019-10-26",
+        "?date_format=d%20MMM%20yyyy,6 Sept 2019,2019-09-06",
         "'',2026/3/6,2026-03-06",
         "'',1999-00-00,1999",
         "'',1999-04-00,1999-04",

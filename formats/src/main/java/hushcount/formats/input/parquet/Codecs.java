@@ -1,5 +1,6 @@
 package hushcount.formats.input.parquet;
 
+import java.io.ByteArrayInputStream;
 import io.airlift.compress.Decompressor;
 import io.airlift.compress.lz4.Lz4Decompressor;
 import io.airlift.compress.lz4.Lz4HadoopStreams;
@@ -20,7 +21,7 @@ final class Codecs implements CompressionCodecFactory {
 
     private interface Codec extends BytesInputDecompressor {
         /** Returns how many bytes it wrote. */
-        int inflate(InputStream compressed, byte[] page) throws IOException;
+        int inflate(byte[] compressed, byte[] page) throws IOException;
 
         @Override
         default BytesInput decompress(BytesInput compressed, int size) throws IOException {
@@ -28,7 +29,7 @@ final class Codecs implements CompressionCodecFactory {
                 throw new IOException("a page has more than 512 MiB, the limit");
             }
             byte[] page = new byte[size];
-            if (size > 0 && inflate(compressed.toInputStream(), page) != size) {
+            if (size > 0 && inflate(compressed.toInputStream().readNBytes((int) compressed.size()), page) != size) {
                 throw new IOException("a page has another size than its header says");
             }
             return BytesInput.from(page);
@@ -46,12 +47,12 @@ final class Codecs implements CompressionCodecFactory {
     @Override
     public BytesInputDecompressor getDecompressor(CompressionCodecName name) {
         Codec codec = switch (name) {
-            case UNCOMPRESSED -> Codecs::fill;
+            case UNCOMPRESSED -> (in, page) -> fill(new ByteArrayInputStream(in), page);
             case SNAPPY -> ofBlocks(new SnappyDecompressor());
             case ZSTD -> ofBlocks(new ZstdDecompressor());
             case LZ4_RAW -> ofBlocks(new Lz4Decompressor());
-            case LZ4 -> (in, page) -> fill(new Lz4HadoopStreams().createInputStream(in), page);
-            case GZIP -> (in, page) -> fill(new GZIPInputStream(in), page);
+            case LZ4 -> (in, page) -> fill(new Lz4HadoopStreams().createInputStream(new ByteArrayInputStream(in)), page);
+            case GZIP -> (in, page) -> fill(new GZIPInputStream(new ByteArrayInputStream(in)), page);
             default ->
                 throw new IllegalArgumentException(
                         "it is compressed with " + name + "; write it with snappy, zstd, gzip or lz4");
@@ -60,10 +61,7 @@ final class Codecs implements CompressionCodecFactory {
     }
 
     private static Codec ofBlocks(Decompressor blocks) {
-        return (in, page) -> {
-            byte[] compressed = in.readNBytes(in.available());
-            return blocks.decompress(compressed, 0, compressed.length, page, 0, page.length);
-        };
+        return (in, page) -> blocks.decompress(in, 0, in.length, page, 0, page.length);
     }
 
     /** It reads on past the page, since a stream checks its sum only at its end. */

@@ -85,7 +85,7 @@ public final class ParquetLines extends InputStream {
                 .build();
         try {
             return new ParquetLines(ParquetFileReader.open(new SeekableFile(file), options), names);
-        } catch (RuntimeException e) {
+        } catch (IOException | RuntimeException e) {
             throw new BadInputException("the Parquet file is cut short, damaged or encrypted: " + causeOf(e));
         }
     }
