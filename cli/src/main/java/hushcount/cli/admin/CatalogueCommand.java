@@ -1,10 +1,9 @@
 package hushcount.cli.admin;
 
-import hushcount.cli.send.CsvOptions;
-import picocli.CommandLine.Mixin;
 import hushcount.cli.api.Api;
 import hushcount.cli.api.CatalogueUpload;
 import hushcount.cli.api.Failure;
+import hushcount.cli.send.CsvOptions;
 import hushcount.cli.send.FieldNames;
 import hushcount.cli.send.Totals;
 import hushcount.server.catalogue.Catalogue;
@@ -17,6 +16,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.ParentCommand;
@@ -62,12 +62,13 @@ final class CatalogueCommand {
             @Option(
                             names = "--date-format",
                             paramLabel = "PATTERN",
-                            description = "For release dates that do not start with their year, such as M/d/yyyy or 'M/d/yy from 1940'.")
+                            description =
+                                    "For release dates that do not start with their year, such as M/d/yyyy or 'M/d/yy from 1940'.")
                     @Nullable
                     String dateFormat,
             @Option(names = "--keep-spaces", description = "Spaces around a track's id are part of it.")
                     boolean keepsSpaces,
-@Mixin CsvOptions csv)
+            @Mixin CsvOptions csv)
             throws IOException {
         Map<String, String> query = new LinkedHashMap<>(FieldNames.parse(names == null ? List.of() : names));
         if (field != null) {

@@ -2,7 +2,6 @@ package hushcount.cli.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.Collections;
 import hushcount.formats.Json;
 import hushcount.rpc.TrustedCertificates;
 import hushcount.server.admin.AdminRequest;
@@ -29,6 +28,7 @@ import java.nio.file.Path;
 import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -273,7 +273,8 @@ public final class Api {
         HttpRequest.Builder request = request()
                 .header("Hushcount-Sign-On", withQuery("", parameters).replaceFirst("^\\?", ""))
                 .POST(BodyPublishers.noBody());
-        return whole(patiently("/v1/sign-on/" + step, request, READ_PATIENCE, pause)).require();
+        return whole(patiently("/v1/sign-on/" + step, request, READ_PATIENCE, pause))
+                .require();
     }
 
     /** Posts a file, and waits out a failover like {@link #admin}. */

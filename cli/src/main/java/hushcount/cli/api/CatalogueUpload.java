@@ -1,15 +1,15 @@
 package hushcount.cli.api;
 
-import hushcount.formats.input.parquet.ParquetLines;
 import hushcount.formats.input.BadInputException;
-import java.util.zip.GZIPOutputStream;
-import java.io.OutputStream;
+import hushcount.formats.input.parquet.ParquetLines;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.zip.GZIPOutputStream;
 import tools.jackson.databind.JsonNode;
 
 /** Replaces a cluster's catalogue. The node reads the file, so there is one parser for commands and for HTTP. */

@@ -1,6 +1,5 @@
 package hushcount.cli.plan;
 
-import java.util.Set;
 import hushcount.cli.api.Failure;
 import hushcount.cli.send.FileSource;
 import hushcount.cli.send.Row;
@@ -19,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;

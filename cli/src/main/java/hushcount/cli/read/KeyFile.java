@@ -1,8 +1,8 @@
 package hushcount.cli.read;
 
-import hushcount.cli.send.CsvOptions;
 import hushcount.cli.api.Api;
 import hushcount.cli.api.Failure;
+import hushcount.cli.send.CsvOptions;
 import hushcount.cli.send.FieldNames;
 import hushcount.cli.send.FileSource;
 import hushcount.cli.send.Totals;
@@ -103,7 +103,11 @@ final class KeyFile extends CsvOptions {
             optional.add(item);
         }
         EventLayout layout = EventLayout.ofFields(
-                read, optional, renamed, field -> RowLayout.fieldColumn(field).name()).withHabits(habits());
+                        read,
+                        optional,
+                        renamed,
+                        field -> RowLayout.fieldColumn(field).name())
+                .withHabits(habits());
         Consumer<KeyRecords> check = record -> AmbiguousKeys.refuseJoinedCells(record, read, joinable, item);
         List<String> labels =
                 columns.stream().filter(column -> !keyFields.contains(column)).toList();

@@ -13,8 +13,9 @@ public class CsvOptions {
     @Option(
             names = "--csv",
             paramLabel = "HABIT",
-            description = "What a CSV file cannot show: spare-separator (each row ends in one), backslashes (a database's"
-                    + " dump), backslash-quotes (Spark), and for ids such as 77.0 restore or as-written. May be repeated.")
+            description =
+                    "What a CSV file cannot show: spare-separator (each row ends in one), backslashes (a database's"
+                            + " dump), backslash-quotes (Spark), and for ids such as 77.0 restore or as-written. May be repeated.")
     List<String> names = new ArrayList<>();
 
     public Set<CsvHabit> habits() {

@@ -1,12 +1,11 @@
 package hushcount.cli.send;
 
-import hushcount.formats.input.parquet.ParquetLines;
-import java.util.List;
 import hushcount.cli.api.Failure;
 import hushcount.formats.input.EventReader;
 import hushcount.formats.input.GzipInput;
 import hushcount.formats.input.ParsedEvent;
 import hushcount.formats.input.UnseenNames;
+import hushcount.formats.input.parquet.ParquetLines;
 import java.io.BufferedInputStream;
 import java.io.FileInputStream;
 import java.io.IOException;
@@ -14,6 +13,7 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 
 /** A file of events, or standard input for the name "-". Either may be compressed with gzip, and a file may be Parquet. */
 public record FileSource(Path file) {

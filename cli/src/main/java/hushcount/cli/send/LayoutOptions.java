@@ -1,6 +1,5 @@
 package hushcount.cli.send;
 
-import picocli.CommandLine.Mixin;
 import hushcount.cli.api.Failure;
 import hushcount.formats.input.EventLayout;
 import hushcount.formats.input.EventReader;
@@ -13,6 +12,7 @@ import java.util.Optional;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** What format the input has, and how it names its fields and writes its times. */
@@ -116,7 +116,7 @@ public final class LayoutOptions {
                             TimeFormat.fromOptions(unit, zone, pattern),
                             readIds && !idsFromContent)
                     .withOneLineRows(oneLineRows)
-.withHabits(csv.habits());
+                    .withHabits(csv.habits());
         } catch (IllegalArgumentException e) {
             throw Failure.misuse("--time-format: " + Failure.describe(e));
         }

@@ -2,8 +2,8 @@ package hushcount.cli.send;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import hushcount.formats.input.AlteredIds;
 import hushcount.cli.api.Failure;
+import hushcount.formats.input.AlteredIds;
 import hushcount.formats.input.EventLayout;
 import hushcount.formats.input.EventReader;
 import hushcount.formats.input.ParsedEvent;

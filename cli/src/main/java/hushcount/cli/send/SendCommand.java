@@ -28,9 +28,10 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "send",
         header = "Send events, and retry until each has a verdict.",
-        description = "Reads NDJSON, a JSON array or CSV with a header, plain or gzipped, or Parquet. An event has event_id, user,"
-                + " time and the key's fields. Sending a file again is safe: what was counted comes back as a"
-                + " duplicate. Needs an ingest token.",
+        description =
+                "Reads NDJSON, a JSON array or CSV with a header, plain or gzipped, or Parquet. An event has event_id, user,"
+                        + " time and the key's fields. Sending a file again is safe: what was counted comes back as a"
+                        + " duplicate. Needs an ingest token.",
         exitCodeListHeading = "%nExit codes:%n",
         exitCodeList = {
             "0:Every event has a verdict. Some may be late, early or capped.",

@@ -20,8 +20,7 @@ enum Alteration {
     /** By Metabase and spreadsheets, in any locale. Four groups between dots are rather an IP address. */
     GROUPED_DIGITS(
             "-?[1-9][0-9]{0,2}((([,'\u2019\u00A0\u202F])[0-9]{3})+|( [0-9]{3}){2,}|(\\.[0-9]{3}){2}|(,[0-9]{2})+,[0-9]{3})([.,]0{1,2})?",
-            "is a number with separators between its thousands",
-            Alteration::withoutGrouping),
+            "is a number with separators between its thousands", Alteration::withoutGrouping),
     /** By Superset and others. Superset also puts a backslash before each bar of such a cell. */
     FORMULA_GUARD(
             "(?s)'+(\"\"|\\s*)[-=+@|%\uFF1D\uFF0B\uFF0D\uFF20].*|\t[-=+@].*",
@@ -38,8 +37,7 @@ enum Alteration {
     /** As common among real ids, such as {@code 12.345}. */
     PERHAPS_GROUPED_DIGITS(
             "-?[1-9][0-9]{0,2}((\\.[0-9]{3})+| [0-9]{3})",
-            "may be a number with separators between its thousands",
-            Alteration::withoutGrouping),
+            "may be a number with separators between its thousands", Alteration::withoutGrouping),
     /** As common among real titles, such as {@code '39}. */
     PERHAPS_TEXT_MARK(
             "'[0-9]+", "may start with the apostrophe that marks a number as text", text -> text.substring(1));

@@ -103,7 +103,9 @@ final class CsvCells {
     /** Between tabs, a spreadsheet quotes and a database's dump escapes. Some cells mean one thing to each. */
     static @Nullable String checkBetweenTabs(Value value, boolean quoted, boolean headerIsQuoted) {
         String doubt = null;
-        if (!quoted && hasBackslash(value) && DUMP_ESCAPE.matcher(value.toString()).find()) {
+        if (!quoted
+                && hasBackslash(value)
+                && DUMP_ESCAPE.matcher(value.toString()).find()) {
             doubt = "has a backslash, with which a database's dump escapes";
         } else if (quoted
                 && !headerIsQuoted

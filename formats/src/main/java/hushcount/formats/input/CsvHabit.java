@@ -21,7 +21,8 @@ public enum CsvHabit {
     AS_WRITTEN;
 
     /**
-     * @param names with commas between them
+     * Reads names with commas between them.
+     *
      * @throws IllegalArgumentException for an unknown name, or two that contradict each other
      */
     public static Set<CsvHabit> parse(@Nullable String names) {

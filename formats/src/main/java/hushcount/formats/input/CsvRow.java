@@ -189,7 +189,8 @@ final class CsvRow {
             if (b == '\\' && at + 1 < end && isDump && !isDumpsNull(cell)) {
                 int control = "0abtnvfr".indexOf(bytes[++at]);
                 b = control < 0 ? bytes[at] : (byte) "\0\7\b\t\n\13\f\r".charAt(control);
-            } else if (quoted[cell] && (b == '"' || (b == '\\' && escapesQuotes && isQuoteOrBackslash(bytes[at + 1])))) {
+            } else if (quoted[cell]
+                    && (b == '"' || (b == '\\' && escapesQuotes && isQuoteOrBackslash(bytes[at + 1])))) {
                 b = bytes[++at];
             }
             value.bytes[count++] = b;

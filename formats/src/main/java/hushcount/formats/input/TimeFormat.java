@@ -90,7 +90,8 @@ public final class TimeFormat {
 
     /** Browsers and Java put a narrow no-break space before AM, Britain writes Sept, and Canada a.m. */
     public static String inPlainSpelling(String time) {
-        return OTHER_SPELLINGS.matcher(time).replaceAll(found -> switch (Character.toLowerCase(found.group().charAt(0))) {
+        return OTHER_SPELLINGS.matcher(time).replaceAll(found -> switch (Character.toLowerCase(
+                found.group().charAt(0))) {
             case 's' -> "Sep";
             case 'a' -> "AM";
             case 'p' -> "PM";

@@ -96,7 +96,12 @@ class AlteredIdsTest {
         String rows = "event_id,time,user,track,bot\ne,#,u,t,1.0\ne,#,u,t,2.0";
         Condition noBots = Condition.noneOf("bot", List.of("1"));
 
-        assertThat(read(rows, null, noBots)).hasSize(2).endsWith("u t").first().asString().contains("\"bot\" (1.0)");
+        assertThat(read(rows, null, noBots))
+                .hasSize(2)
+                .endsWith("u t")
+                .first()
+                .asString()
+                .contains("\"bot\" (1.0)");
         assertThat(read(rows, "restore", noBots)).containsExactly("u t");
     }
 
@@ -139,7 +144,8 @@ class AlteredIdsTest {
                             .mapToObj(at -> "\\\"'\t\n,Nté".substring(at, at + 1))
                             .collect(Collectors.joining());
             String escaped = text.replace("\\", "\\\\");
-            String clickHouse = escaped.replace("\t", "\\t").replace("\n", "\\n").replace("'", "\\'");
+            String clickHouse =
+                    escaped.replace("\t", "\\t").replace("\n", "\\n").replace("'", "\\'");
             String mySql = escaped.replace("\t", "\\\t").replace("\n", "\\\n");
             String spark = '"' + escaped.replace("\"", "\\\"") + '"';
 
@@ -152,7 +158,9 @@ class AlteredIdsTest {
 
     @Test
     void unknownAndContraryHabitsAreRefused() {
-        assertThatIllegalArgumentException().isThrownBy(() -> CsvHabit.parse("spark")).withMessageContaining("restore");
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> CsvHabit.parse("spark"))
+                .withMessageContaining("restore");
         assertThatIllegalArgumentException().isThrownBy(() -> CsvHabit.parse("restore,as-written"));
     }
 
@@ -160,8 +168,8 @@ class AlteredIdsTest {
     private List<String> read(String text, String habits, Condition... conditions) throws IOException {
         EventLayout layout = new EventLayout(List.of("track"), Map.of(), List.of(conditions), TimeFormat.RFC_3339, true)
                 .withHabits(CsvHabit.parse(habits));
-        EventReader reader =
-                EventReader.open(new ByteArrayInputStream(text.replace("#", TIME).getBytes(UTF_8)), null, layout);
+        EventReader reader = EventReader.open(
+                new ByteArrayInputStream(text.replace("#", TIME).getBytes(UTF_8)), null, layout);
         AlteredIds altered = new AlteredIds(warnings::add);
         List<String> events = new ArrayList<>();
         for (ParsedEvent event = reader.next(); event != null; event = reader.next()) {

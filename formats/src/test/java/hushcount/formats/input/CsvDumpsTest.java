@@ -4,16 +4,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.Random;
-import java.util.Set;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** CSV as databases, careless writers and {@code cat} leave it. */
 class CsvDumpsTest {
@@ -70,8 +70,9 @@ class CsvDumpsTest {
         List<String> kinds = verdicts.keySet().stream().sorted().toList();
         Random random = new Random(326);
         for (int file = 0; file < 200; file++) {
-            List<String> rows =
-                    random.ints(1 + random.nextInt(40), 0, kinds.size()).mapToObj(kinds::get).toList();
+            List<String> rows = random.ints(1 + random.nextInt(40), 0, kinds.size())
+                    .mapToObj(kinds::get)
+                    .toList();
             for (String end : List.of("\n", ",\n")) {
                 EventLayout layout = end.equals("\n") ? PLAIN : SPARE;
                 assertThat(tracks(layout, HEADER.strip() + ",playlist\n" + String.join(end, rows) + end))
@@ -133,9 +134,9 @@ class CsvDumpsTest {
 
     @Test
     void aPaddedColumnSpoilsNoRowThatEndsInASeparator() throws IOException {
-        for (String header : List.of("event_id,user,time,track,ms,region\n", "event_id,user,time,track,region,note\n")) {
-            assertThat(tracks(SPARE, header + "e, 7,@,a,   42,US,\n".repeat(3)))
-                    .containsOnly("a");
+        for (String header :
+                List.of("event_id,user,time,track,ms,region\n", "event_id,user,time,track,region,note\n")) {
+            assertThat(tracks(SPARE, header + "e, 7,@,a,   42,US,\n".repeat(3))).containsOnly("a");
         }
     }
 

@@ -13,9 +13,9 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.time.Instant;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -125,8 +125,7 @@ class MisleadingInputTest {
     }
 
     @ParameterizedTest
-    @ValueSource(
-            strings = {"album\n%2$s\n%1$s\n%1$s", "album\r\n%2$s\r\n%1$s\r\n%1$s", "album,\n%2$s,\n%1$s,\n%1$s,"})
+    @ValueSource(strings = {"album\n%2$s\n%1$s\n%1$s", "album\r\n%2$s\r\n%1$s\r\n%1$s", "album,\n%2$s,\n%1$s,\n%1$s,"})
     void aRowWiderThanTheOthersIsRefusedThoughItsLastCellIsEmpty(String shape) throws IOException {
         List<String> events = read("event_id,user,time,track," + shape.formatted("e,u,@,t,", "e,u,@,Hello, Harbour,"));
         assertThat(events).hasSize(3).endsWith(READ, READ);

@@ -1,18 +1,18 @@
 package hushcount.server.catalogue;
 
-import hushcount.formats.input.CsvHabit;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.Set;
 import hushcount.formats.input.BadInputException;
+import hushcount.formats.input.CsvHabit;
 import hushcount.formats.input.EventLayout;
 import hushcount.formats.input.KeyRecords;
 import hushcount.server.admin.Refusal;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -79,7 +79,8 @@ public record CatalogueInput(
         }
         for (String detail : details) {
             int index = columns.lastIndexOf(detail);
-            lists.get(Catalogue.DETAILS.indexOf(detail)).learnFrom(ahead.stream().map(cells -> cells.values.get(index)));
+            lists.get(Catalogue.DETAILS.indexOf(detail))
+                    .learnFrom(ahead.stream().map(cells -> cells.values.get(index)));
         }
         while (!ahead.isEmpty() || records.next()) {
             Cells record = ahead.isEmpty() ? Cells.of(records, columns.size()) : ahead.remove();
@@ -87,8 +88,9 @@ public record CatalogueInput(
             for (int detail = 0; detail < lists.size(); detail++) {
                 String name = Catalogue.DETAILS.get(detail);
                 int index = columns.lastIndexOf(name);
-                List<String> names =
-                        index > 0 ? lists.get(detail).split(record.values.get(index), record.items.get(index), record.line) : List.of("");
+                List<String> names = index > 0
+                        ? lists.get(detail).split(record.values.get(index), record.items.get(index), record.line)
+                        : List.of("");
                 values.add(name.equals(Catalogue.RELEASED) ? datesOf(names, dates, record.line) : names);
             }
             // An export repeats a track for each region, and its artists times its regions could pass the limit of
@@ -103,10 +105,7 @@ public record CatalogueInput(
         if (out.rows() == 0) {
             throw new BadInputException("it has no records");
         }
-        return Stream.of(
-                        lists.stream().flatMap(ListCells::notes),
-                        dates.note().stream(),
-                        records.notes().stream())
+        return Stream.of(lists.stream().flatMap(ListCells::notes), dates.note().stream(), records.notes().stream())
                 .flatMap(notes -> notes)
                 .toList();
     }

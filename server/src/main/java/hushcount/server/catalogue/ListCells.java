@@ -60,11 +60,13 @@ final class ListCells {
      * cells all are, and differ. {@link #split} holds the other cells to that.
      */
     void learnFrom(Stream<String> firstCells) {
-        List<String> filled = firstCells.filter(cell -> !cell.isEmpty()).distinct().toList();
+        List<String> filled =
+                firstCells.filter(cell -> !cell.isEmpty()).distinct().toList();
         holdsBareLists |= separator != null
                 && filled.size() > 1
                 && filled.stream().allMatch(cell -> PrintedLists.inAnyForm(cell).isPresent())
-                && !filled.stream().allMatch(cell -> PrintedLists.withQuotes(cell).isPresent());
+                && !filled.stream()
+                        .allMatch(cell -> PrintedLists.withQuotes(cell).isPresent());
     }
 
     /**
@@ -123,7 +125,8 @@ final class ListCells {
     }
 
     private Optional<String> noteOnBrackets() {
-        if (bracketedCells == 0 || (bracketedCells * SUSPICIOUS_ONE_IN < filledCells && !bracketedExample.contains(","))) {
+        if (bracketedCells == 0
+                || (bracketedCells * SUSPICIOUS_ONE_IN < filledCells && !bracketedExample.contains(","))) {
             return Optional.empty();
         }
         return Optional.of(String.format(

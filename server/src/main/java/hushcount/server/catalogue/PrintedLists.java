@@ -16,8 +16,8 @@ import java.util.regex.Pattern;
 final class PrintedLists {
     private static final Map<String, String> CLOSING_BRACKETS = Map.of("[", "]", "{", "}", "(", ")", "c(", ")");
     private static final String QUOTED = "\"((?:[^\"\\\\]++|\\\\.)*+)\"|'((?:[^'\\\\]++|\\\\.)*+)'";
-    private static final Pattern QUOTED_ELEMENT = Pattern.compile(
-            "\\s*(?:" + QUOTED + "|None|null|NULL|nan|NA)(?:\\s*,\\s*|\\s+|$)", Pattern.DOTALL);
+    private static final Pattern QUOTED_ELEMENT =
+            Pattern.compile("\\s*(?:" + QUOTED + "|None|null|NULL|nan|NA)(?:\\s*,\\s*|\\s+|$)", Pattern.DOTALL);
     private static final Pattern ANY_ELEMENT =
             Pattern.compile("\\s*(?:" + QUOTED + "|([^,\\[{][^,]*))\\s*(?:,|$)", Pattern.DOTALL);
     private static final Pattern ESCAPE =

@@ -70,8 +70,7 @@ final class ReleaseDates {
             } else {
                 builder.appendPattern(TimeFormat.inPlainSpelling(pattern));
             }
-            DateTimeFormatter formatter = builder
-                    .parseDefaulting(ChronoField.ERA, 1)
+            DateTimeFormatter formatter = builder.parseDefaulting(ChronoField.ERA, 1)
                     .toFormatter(Locale.US)
                     .withResolverStyle(ResolverStyle.STRICT);
             if (LocalDate.parse(formatter.format(sample.atStartOfDay(ZoneOffset.UTC)), formatter)

@@ -82,7 +82,8 @@ record CatalogueEndpoints(Releases releases, Access access, CatalogueStore store
         String dateFormat = query.option("date_format");
         boolean keepsSpaces = query.flag("keep_spaces");
         Set<CsvHabit> habits = CsvHabits.of(query);
-        CatalogueInput input = new CatalogueInput(field, details, query.fields(), separators, dateFormat, keepsSpaces, habits);
+        CatalogueInput input =
+                new CatalogueInput(field, details, query.fields(), separators, dateFormat, keepsSpaces, habits);
         List<String> warnings = new ArrayList<>();
         InputStream body = exchange.body(MOST_BODY_MEBIBYTES, 0);
         store.store(exchange.bearer().name(), null, ticket, file -> {

@@ -102,7 +102,8 @@ final class IngestEndpoints {
                 ingest.newBuffer(Math.clamp(exchange.request().getLength() / USUAL_EVENT_BYTES, 16, MOST_EVENTS));
         List<String> fields =
                 events.columns().subList(FIRST_FIELD, events.columns().size());
-        EventReader reader = EventReader.open(body, format, EventLayout.standard(fields).withHabits(CsvHabits.of(query)));
+        EventReader reader =
+                EventReader.open(body, format, EventLayout.standard(fields).withHabits(CsvHabits.of(query)));
         for (ParsedEvent event = reader.next(); event != null; event = reader.next()) {
             if (events.size() == MOST_EVENTS) {
                 throw new Refusal(413, "The body has more than 100,000 events, and none was taken. Send it in parts.");

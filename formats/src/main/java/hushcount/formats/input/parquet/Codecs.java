@@ -1,11 +1,11 @@
 package hushcount.formats.input.parquet;
 
-import java.io.ByteArrayInputStream;
 import io.airlift.compress.Decompressor;
 import io.airlift.compress.lz4.Lz4Decompressor;
 import io.airlift.compress.lz4.Lz4HadoopStreams;
 import io.airlift.compress.snappy.SnappyDecompressor;
 import io.airlift.compress.zstd.ZstdDecompressor;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -51,7 +51,8 @@ final class Codecs implements CompressionCodecFactory {
             case SNAPPY -> ofBlocks(new SnappyDecompressor());
             case ZSTD -> ofBlocks(new ZstdDecompressor());
             case LZ4_RAW -> ofBlocks(new Lz4Decompressor());
-            case LZ4 -> (in, page) -> fill(new Lz4HadoopStreams().createInputStream(new ByteArrayInputStream(in)), page);
+            case LZ4 ->
+                (in, page) -> fill(new Lz4HadoopStreams().createInputStream(new ByteArrayInputStream(in)), page);
             case GZIP -> (in, page) -> fill(new GZIPInputStream(new ByteArrayInputStream(in)), page);
             default ->
                 throw new IllegalArgumentException(

@@ -163,7 +163,8 @@ public final class ParquetLines extends InputStream {
     private static String causeOf(Throwable problem) {
         return problem.getCause() != null
                 ? causeOf(problem.getCause())
-                : Objects.requireNonNullElse(problem.getMessage(), problem.getClass().getSimpleName())
+                : Objects.requireNonNullElse(
+                                problem.getMessage(), problem.getClass().getSimpleName())
                         .replaceAll("\\p{Cntrl}", " ");
     }
 

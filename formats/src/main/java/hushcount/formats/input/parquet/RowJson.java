@@ -51,11 +51,11 @@ final class RowJson extends RecordMaterializer<Boolean> {
         Type repeated = group.getType(0);
         return switch (group.getLogicalTypeAnnotation()) {
             case ListLogicalTypeAnnotation _ ->
-                new Enclosure(
-                        element(repeated, group.getName()), announce, json::writeStartArray, json::writeEndArray);
+                new Enclosure(element(repeated, group.getName()), announce, json::writeStartArray, json::writeEndArray);
             case MapLogicalTypeAnnotation _, MapKeyValueTypeAnnotation _
             when isEntry(repeated) ->
-                new Enclosure(new Entry(repeated.asGroupType()), announce, json::writeStartObject, json::writeEndObject);
+                new Enclosure(
+                        new Entry(repeated.asGroupType()), announce, json::writeStartObject, json::writeEndObject);
             case null, default -> new Struct(group, announce);
         };
     }
@@ -67,7 +67,9 @@ final class RowJson extends RecordMaterializer<Boolean> {
                 || repeated.asGroupType().getType(0).isRepetition(Type.Repetition.REPEATED)
                 || repeated.getName().equals("array")
                 || repeated.getName().equals(listName + "_tuple");
-        return isElement ? converter(repeated, NOTHING) : new Slot(repeated.asGroupType().getType(0));
+        return isElement
+                ? converter(repeated, NOTHING)
+                : new Slot(repeated.asGroupType().getType(0));
     }
 
     private static boolean isEntry(Type repeated) {

@@ -111,7 +111,8 @@ class ParquetLinesTest {
         assertThat(ParquetLines.isParquet(file)).isTrue();
         assertThatThrownBy(() -> lines(file)).hasMessageContaining("cut short");
 
-        assertThat(ParquetLines.isParquet(Files.writeString(file, "PAR1,user\n"))).isFalse();
+        assertThat(ParquetLines.isParquet(Files.writeString(file, "PAR1,user\n")))
+                .isFalse();
     }
 
     @Test
