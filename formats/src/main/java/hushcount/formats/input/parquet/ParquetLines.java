@@ -77,7 +77,7 @@ public final class ParquetLines extends InputStream {
         return open(file, List.of());
     }
 
-    /** @param names all that will be read, such as {@code context.country}. Other columns may be left out. */
+    /** With at least the columns that hold these names, such as {@code context.country}. */
     public static InputStream open(Path file, Collection<String> names) throws IOException {
         ParquetReadOptions options = ParquetReadOptions.builder(new PlainParquetConfiguration())
                 .withCodecFactory(new Codecs())
