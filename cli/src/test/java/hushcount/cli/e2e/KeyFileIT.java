@@ -2,14 +2,14 @@ package hushcount.cli.e2e;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.sql.Statement;
-import java.sql.DriverManager;
-import java.sql.Connection;
 import hushcount.cli.local.LocalCluster;
 import hushcount.server.settings.SettingsToml;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.Statement;
 import java.time.Instant;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;

@@ -17,8 +17,6 @@ import tools.jackson.core.io.SerializedString;
  * and says nothing of a null. So each converter first tells its parent that it has a value, and the parent writes the nulls between.
  */
 final class RowJson extends RecordMaterializer<Boolean> {
-    private static final Runnable NOTHING = () -> {};
-
     private final ValueJson values;
     private final JsonGenerator json;
     private final GroupConverter root;
@@ -26,7 +24,7 @@ final class RowJson extends RecordMaterializer<Boolean> {
     RowJson(GroupType schema, ValueJson values, JsonGenerator json) {
         this.values = values;
         this.json = json;
-        root = new Struct(schema, NOTHING);
+        root = new Struct(schema, () -> {});
     }
 
     @Override
@@ -68,7 +66,7 @@ final class RowJson extends RecordMaterializer<Boolean> {
                 || repeated.getName().equals("array")
                 || repeated.getName().equals(listName + "_tuple");
         return isElement
-                ? converter(repeated, NOTHING)
+                ? converter(repeated, () -> {})
                 : new Slot(repeated.asGroupType().getType(0));
     }
 
