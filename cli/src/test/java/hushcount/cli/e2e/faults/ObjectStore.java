@@ -1,5 +1,6 @@
 package hushcount.cli.e2e.faults;
 
+import software.amazon.awssdk.services.s3.model.ListObjectVersionsResponse;
 import hushcount.cli.e2e.Cli;
 import hushcount.cli.local.FreePorts;
 import hushcount.cli.local.LocalNode;
@@ -118,11 +119,22 @@ public final class ObjectStore implements AutoCloseable {
                 request -> request.bucket("backups").versioningConfiguration(it -> it.status("Enabled")));
     }
 
+    /** Leaves a delete marker over the old versions, as other programs do. */
+    void hide(String name) {
+        administrator.deleteObject(request -> request.bucket("backups").key("prod/" + name));
+    }
+
     boolean hasVersionOf(String prefix) {
-        return !administrator
-                .listObjectVersions(request -> request.bucket("backups").prefix("prod/" + prefix))
-                .versions()
-                .isEmpty();
+        ListObjectVersionsResponse kept = versionsOf(prefix);
+        return !kept.versions().isEmpty() || !kept.deleteMarkers().isEmpty();
+    }
+
+    boolean hasDeleteMarkerIn(String prefix) {
+        return !versionsOf(prefix).deleteMarkers().isEmpty();
+    }
+
+    private ListObjectVersionsResponse versionsOf(String prefix) {
+        return administrator.listObjectVersions(request -> request.bucket("backups").prefix("prod/" + prefix));
     }
 
     /** It then takes connections, and answers none. */
@@ -139,9 +151,10 @@ public final class ObjectStore implements AutoCloseable {
         server.destroyForcibly().onExit().join();
     }
 
-    /** An administrator's first write creates the bucket. */
+    /** An administrator's first write creates the bucket. SeaweedFS then holds the second back for up to 15 s. */
     private boolean takesWrites() {
         try {
+            bucket.put("probe", new byte[1]);
             bucket.put("probe", new byte[1]);
             bucket.delete("probe");
             return true;

@@ -129,10 +129,8 @@ class ObjectStoreIT {
         // All that 4.0.0 leaves of an expired day.
         String remnant = "days/2026-03-01.0123456789ab.2359.closed.plan";
         store.bucket.put(remnant, new byte[1]);
-        store.bucket.delete(remnant);
+        store.hide(remnant);
         try (Drill drill = start(3, "store.local_days = 1\n")) {
-            // A try of that upload that timed out may have arrived after the deletion.
-            store.bucket.deleteAll(remnant);
             drill.playMinute();
             drill.playMinute();
             awaitBackup(drill);
@@ -164,7 +162,10 @@ class ObjectStoreIT {
                     "the expired day is deleted",
                     _ -> !store.hasVersionOf("counts/2026-03-05") && !store.hasVersionOf("days/2026-03-05"));
             assertThat(store.names("days/2026-03-06")).hasSize(2);
-            assertThat(store.hasVersionOf(remnant)).isFalse();
+            drill.await("the remnant's end", () -> !store.hasVersionOf(remnant));
+            drill.await(
+                    "no marker that listings must step over",
+                    () -> !store.hasDeleteMarkerIn("witness/") && !store.hasDeleteMarkerIn("days/"));
         }
     }
 

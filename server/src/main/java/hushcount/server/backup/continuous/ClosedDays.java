@@ -1,5 +1,7 @@
 package hushcount.server.backup.continuous;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import hushcount.formats.Minutes;
 import hushcount.rpc.RpcException;
 import hushcount.server.settings.StoreAddress;
@@ -19,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The leader's care of closed days in the store: it uploads and checks them, and gives the {@link Sweeper} its proofs. For one thread. */
 final class ClosedDays {
+    private static final Logger LOG = LoggerFactory.getLogger(ClosedDays.class);
+
     private interface Step {
         void run() throws IOException;
     }
@@ -37,6 +41,7 @@ final class ClosedDays {
 
     private final Set<String> remnants = new HashSet<>();
     private @Nullable Search lastSearch;
+    private @Nullable StoreAddress withoutOldMarkers;
     private int lastDoubtedDay;
     private int minuteOfLastDoubt;
     private volatile List<String> unknownDays = List.of();
@@ -61,8 +66,21 @@ final class ClosedDays {
         for (Day day : retainedDays(round.view())) {
             attempt(Minutes.formatDay(day.number()) + " is not uploaded", failures, () -> careFor(day, round, listed));
         }
+        eraseOldMarkers(round, sweeper, listed);
         if (!failures.isEmpty()) {
             throw new IOException(failures.getFirst());
+        }
+    }
+
+    /** A failure is no problem of the backup, since the bucket may keep no versions, and the keys then need no right to them. */
+    private void eraseOldMarkers(Round round, Sweeper sweeper, NavigableSet<Checkpoint> listed) {
+        StoreAddress store = round.settings().address();
+        try {
+            if (!store.equals(withoutOldMarkers) && sweeper.eraseOldMarkers(listed)) {
+                withoutOldMarkers = store;
+            }
+        } catch (IOException e) {
+            LOG.debug("The store's old delete markers stay for now", e);
         }
     }
 

@@ -1,5 +1,6 @@
 package hushcount.server.backup.continuous;
 
+import java.util.function.Predicate;
 import hushcount.server.bucket.Bucket;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -99,6 +100,17 @@ final class MemoryBucket implements Bucket {
     public void deleteAllVersions(String prefix) throws IOException {
         deleteAll(prefix);
         oldVersions.removeIf(name -> name.startsWith(prefix));
+    }
+
+    @Override
+    public int eraseDeleted(String prefix, Predicate<String> isUseless, int most) throws IOException {
+        request();
+        List<String> erased = oldVersions.stream()
+                .filter(name -> name.startsWith(prefix) && !objects.containsKey(name) && isUseless.test(name))
+                .limit(most)
+                .toList();
+        erased.forEach(oldVersions::remove);
+        return erased.size();
     }
 
     @Override

@@ -1,5 +1,6 @@
 package hushcount.server.backup.continuous;
 
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -181,6 +182,21 @@ class StoreCareTest {
         assertThat(StoreMove.objectionTo(next, days)).isEmpty();
         next.delete(next.namesWith(StoredFile.ARCHIVES).getLast());
         assertThat(StoreMove.objectionTo(next, days)).isPresent();
+    }
+
+    @Test
+    void oldMarkersGoOnlyWhereNobodyCouldWantTheObjectBack() throws IOException {
+        List<String> outdone = bucket.namesWith(".open.");
+        List<String> oldMarks = bucket.namesWith(ReleaseMarks.FOLDER);
+        first.publishThrough(first.nextMinute());
+        first.backUp();
+        List<String> lastCopies = List.of(
+                new Checkpoint(first.nextMinute() - 9, "0123456789ab", false).planName(),
+                new Checkpoint(Minutes.lastOf(DAY - 1), "0123456789ab", true).planName());
+        Stream.of(outdone, oldMarks, lastCopies).forEach(bucket.oldVersions::addAll);
+        first.nameAnotherStore();
+        first.backUp();
+        assertThat(bucket.oldVersions).containsExactlyInAnyOrderElementsOf(lastCopies);
     }
 
     private StoringCluster successorOn(int day) {
