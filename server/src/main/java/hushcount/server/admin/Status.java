@@ -20,7 +20,7 @@ import tools.jackson.databind.annotation.JsonNaming;
  * @param withheld why the next release is overdue; null if it is not
  * @param oldestReportSeconds how old the news of some node may be; null while that is unknown
  * @param problems faults that have not stopped releases
- * @param backedUpMinute the newest release that the object store is known to hold whole
+ * @param backedUpMinute the object store is known to hold every retained release up to it, with the settings and the catalogue
  * @param otherStoreWriter the generation of the writer that has the store's folder, if that is not this cluster
  */
 @JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
@@ -39,6 +39,12 @@ public record Status(
         List<String> problems,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Instant backedUpMinute,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer otherStoreWriter) {
+    /** How the problem of a store that fails begins. */
+    public static final String STORE_IS_BEHIND = "the object store is not up to date: ";
+
+    /** The problem of a halted cluster that has a store. */
+    public static final String NO_BACKUP_WHILE_HALTED = "nothing is backed up until the halt ends";
+
     /** Whether all is in place, so that any one node may be stopped next. */
     public boolean settled() {
         return withheld == null

@@ -1,12 +1,12 @@
 package hushcount.server.bucket;
 
-import java.util.function.Predicate;
 import hushcount.server.settings.StoreAddress;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.function.Predicate;
 
 /** A folder in an object store. Names are relative to it. The methods block, are thread-safe, and fail if the store falls silent. */
 public interface Bucket {

@@ -1,14 +1,5 @@
 package hushcount.server.bucket;
 
-import software.amazon.awssdk.services.s3.model.NoSuchBucketException;
-import software.amazon.awssdk.services.s3.model.ListObjectVersionsResponse;
-import java.util.stream.Stream;
-import java.util.function.UnaryOperator;
-import java.util.function.Predicate;
-import java.util.Comparator;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import hushcount.server.settings.StoreAddress;
 import java.io.IOException;
 import java.io.InputStream;
@@ -17,13 +8,20 @@ import java.net.HttpURLConnection;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
@@ -34,6 +32,8 @@ import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
+import software.amazon.awssdk.services.s3.model.ListObjectVersionsResponse;
+import software.amazon.awssdk.services.s3.model.NoSuchBucketException;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.utils.Md5Utils;
@@ -71,9 +71,10 @@ public final class S3Bucket implements Bucket {
                 .region(Region.of(address.region()))
                 .credentialsProvider(credentials::read)
                 .defaultsMode(DefaultsMode.STANDARD)
-                .overrideConfiguration(own -> own.defaultProfileFile(ProfileFile.aggregator().build())
-                        .apiCallTimeout(FOR_REQUEST)
-                        .addExecutionInterceptor(new GoogleGenerations()))
+                .overrideConfiguration(
+                        own -> own.defaultProfileFile(ProfileFile.aggregator().build())
+                                .apiCallTimeout(FOR_REQUEST)
+                                .addExecutionInterceptor(new GoogleGenerations()))
                 // Many stores know neither Amazon's newer checksums nor its chunks. All check an MD5.
                 .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
                 .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
@@ -123,7 +124,8 @@ public final class S3Bucket implements Bucket {
     public NavigableMap<String, Long> list(String prefix) throws IOException {
         return send("list the objects", () -> {
             NavigableMap<String, Long> sizes = new TreeMap<>();
-            client.listObjectsV2Paginator(
+            client
+                    .listObjectsV2Paginator(
                             request -> request.bucket(address.bucket()).prefix(key(prefix)))
                     .contents()
                     .stream()
@@ -162,7 +164,8 @@ public final class S3Bucket implements Bucket {
     public int eraseDeleted(String prefix, Predicate<String> isUseless, int most) throws IOException {
         List<Version> markers = searchVersions(
                 key(prefix),
-                all -> all.filter(version -> version.isMarker() && version.isLatest() && isUseless.test(nameOf(version)))
+                all -> all.filter(
+                                version -> version.isMarker() && version.isLatest() && isUseless.test(nameOf(version)))
                         .limit(most));
         for (Version marker : markers) {
             eraseIfDeleted(marker.key());
@@ -179,8 +182,9 @@ public final class S3Bucket implements Bucket {
 
     /** Markers go last, since an object whose marker is gone is back. */
     private void erase(List<Version> versions) throws IOException {
-        for (Version version :
-                versions.stream().sorted(Comparator.comparing(Version::isMarker)).toList()) {
+        for (Version version : versions.stream()
+                .sorted(Comparator.comparing(Version::isMarker))
+                .toList()) {
             send("delete a version of " + version.key(), () -> leavesMarker(version.key(), version.id()));
         }
     }
@@ -201,13 +205,11 @@ public final class S3Bucket implements Bucket {
 
     private List<Version> versionsOf(String keyPrefix, String endKey) throws IOException {
         return searchVersions(
-                keyPrefix,
-                all -> all.takeWhile(version -> version.key().compareTo(endKey) < 0));
+                keyPrefix, all -> all.takeWhile(version -> version.key().compareTo(endKey) < 0));
     }
 
     /** The pages are fetched only as far as the search reads them. */
-    private List<Version> searchVersions(String keyPrefix, UnaryOperator<Stream<Version>> search)
-            throws IOException {
+    private List<Version> searchVersions(String keyPrefix, UnaryOperator<Stream<Version>> search) throws IOException {
         return send("list the versions of " + keyPrefix, () -> {
             try {
                 return search.apply(client

@@ -184,8 +184,7 @@ final class ControllerLeader {
     private void finishUpgrade() throws ExecutionException, InterruptedException, TimeoutException {
         Optional<ControllerState> raised = new Upgrade(state(), nodeReports).finish();
         if (state().topology().roster().level().predatesRelease5()) {
-            raised = raised.map(next -> Retention.recordFormer(state(), next))
-                    .map(next -> new StoreOrders(next, nodeReports).keepFolder(env::secureRandom));
+            raised = raised.map(next -> Retention.recordFormer(state(), next));
         }
         log.commit(raised);
     }

@@ -286,15 +286,6 @@ public final class ControllerService implements AutoCloseable {
                     retirement,
                     rosters.current().nodes());
         }
-        if (order.request() instanceof AdminRequest.ApplyConfig(Settings next)) {
-            return storeNews
-                    .objectionTo(next)
-                    .thenCompose(objection -> ask(leader -> objection.isEmpty()
-                            ? carryOut(leader, order)
-                            : leader.carryOut(order.operator(), OrderEnvelope.of(order), _ -> {
-                                throw new Refusal(409, objection.get());
-                            })));
-        }
         return ask(leader -> carryOut(leader, order))
                 .thenCompose(answer -> vouchesForCopies(order, answer)
                         ? copies.adoptOn(rosters.current().nodes()).thenApply(_ -> answer)
@@ -332,6 +323,10 @@ public final class ControllerService implements AutoCloseable {
                 founding.admit(order.request(), admin.state().progress());
             }
             Administration.Decision decision = Auditing.decide(admin, order.request());
+            if (order.request() instanceof AdminRequest.ApplyConfig(Settings next)) {
+                new StoreOrders(admin.state(), admin.nodeReports())
+                        .requireMoveKeepsEveryDay(next, storeNews::requireDaysIn);
+            }
             return decision.answer() instanceof Trouble found
                     ? new Administration.Decision(decision.next(), null, completed(found, leader))
                     : decision;

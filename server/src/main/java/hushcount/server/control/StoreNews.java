@@ -1,12 +1,14 @@
 package hushcount.server.control;
 
+import hushcount.server.admin.Refusal;
 import hushcount.server.admin.Status;
-import hushcount.server.settings.Settings;
-import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
+import hushcount.server.settings.StoreAddress;
+import hushcount.server.view.Day;
+import java.util.List;
 
 /** What the leader's node knows of the object store, into which it backs the cluster up. */
 public interface StoreNews {
+    /** While the node starts. */
     StoreNews NONE = new StoreNews() {
         @Override
         public Status addTo(Status status) {
@@ -14,13 +16,13 @@ public interface StoreNews {
         }
 
         @Override
-        public CompletableFuture<Optional<String>> objectionTo(Settings next) {
-            return CompletableFuture.completedFuture(Optional.empty());
+        public void requireDaysIn(StoreAddress next, List<Day> days) {
+            throw new Refusal(503, "The controller's leader is starting. Ask again.");
         }
     };
 
     Status addTo(Status status);
 
-    /** Why those settings' store cannot take the present one's place, if it cannot. It must not block. */
-    CompletableFuture<Optional<String>> objectionTo(Settings next);
+    /** Throws {@link Refusal} unless that store is known to have those days whole. It must not block. */
+    void requireDaysIn(StoreAddress next, List<Day> days);
 }

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
@@ -53,7 +54,7 @@ class StoreDialectsTest {
     private final HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     private final Bucket bucket;
     private volatile Dialect dialect = Dialect.AMAZON;
-    private volatile int versionsThatMayGo = Integer.MAX_VALUE;
+    private final AtomicInteger versionsThatMayGo = new AtomicInteger(Integer.MAX_VALUE);
 
     StoreDialectsTest() throws IOException {
         server.createContext("/", this::answer);
@@ -97,7 +98,7 @@ class StoreDialectsTest {
     @Test
     void anObjectStaysDeletedIfOnlySomeOfItsVersionsMayGo() throws IOException {
         keep("mark", false, false);
-        versionsThatMayGo = 1;
+        versionsThatMayGo.set(1);
         bucket.delete("mark");
         assertThat(bucket.list("")).isEmpty();
     }
@@ -149,7 +150,9 @@ class StoreDialectsTest {
         String key = exchange.getRequestURI().getPath().substring("/counts/".length());
         String id = query.get(dialect.idParameter);
         if (id != null) {
-            return versionsThatMayGo-- > 0 && kept.remove(new Kept(key, Integer.parseInt(id), false)) ? 204 : 403;
+            return versionsThatMayGo.getAndDecrement() > 0 && kept.remove(new Kept(key, Integer.parseInt(id), false))
+                    ? 204
+                    : 403;
         }
         if (dialect == Dialect.GOOGLE) {
             return 404;
@@ -177,8 +180,12 @@ class StoreDialectsTest {
                 .toList();
         StringBuilder xml = new StringBuilder(element("IsTruncated", rest.size() > PAGE));
         if (rest.size() > PAGE) {
-            xml.append(element("Next" + dialect.keyMarkerElement, rest.get(PAGE - 1).key()))
-                    .append(element("Next" + dialect.idElement + "Marker", rest.get(PAGE - 1).id()));
+            xml.append(element(
+                            "Next" + dialect.keyMarkerElement,
+                            rest.get(PAGE - 1).key()))
+                    .append(element(
+                            "Next" + dialect.idElement + "Marker",
+                            rest.get(PAGE - 1).id()));
         }
         rest.stream()
                 .limit(PAGE)

@@ -313,14 +313,14 @@ class ControllerLeaderTest implements Peers {
     }
 
     @Test
-    void theStepFromLevel4KeepsTheStoresFolder() throws Exception {
+    void theStepFromLevel4IsNoTakeover() throws Exception {
         paper.state = replica.machine.state();
         paper.order(new AdminRequest.ApplyConfig(SettingsToml.parse("store.url = 's3://counts?region=north'")));
         assertThat(paper.state.schedule().writer()).isNull();
 
         restartWith(paper.state.withNext(paper.state.topology().roster().with(Level.FIRST)));
         report();
-        assertThat(replica.machine.state().schedule().writer().generation()).isEqualTo(1);
+        assertThat(replica.machine.state().schedule().writer().generation()).isZero();
     }
 
     @Test

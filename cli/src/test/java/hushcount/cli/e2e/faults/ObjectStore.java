@@ -1,6 +1,5 @@
 package hushcount.cli.e2e.faults;
 
-import software.amazon.awssdk.services.s3.model.ListObjectVersionsResponse;
 import hushcount.cli.e2e.Cli;
 import hushcount.cli.local.FreePorts;
 import hushcount.cli.local.LocalNode;
@@ -21,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.ListObjectVersionsResponse;
 
 /** A real server of S3's protocol on loopback, with one bucket: SeaweedFS, whose command {@code weed} must be on the PATH. */
 public final class ObjectStore implements AutoCloseable {
@@ -134,7 +134,8 @@ public final class ObjectStore implements AutoCloseable {
     }
 
     private ListObjectVersionsResponse versionsOf(String prefix) {
-        return administrator.listObjectVersions(request -> request.bucket("backups").prefix("prod/" + prefix));
+        return administrator.listObjectVersions(
+                request -> request.bucket("backups").prefix("prod/" + prefix));
     }
 
     /** It then takes connections, and answers none. */

@@ -10,6 +10,7 @@ import hushcount.cli.local.LocalNode;
 import hushcount.fixtures.Lengthy;
 import hushcount.fixtures.LoopDisk;
 import hushcount.formats.Minutes;
+import hushcount.server.admin.Status;
 import hushcount.server.backup.continuous.Checkpoint;
 import hushcount.server.store.Directories;
 import java.io.IOException;
@@ -410,9 +411,7 @@ class ObjectStoreIT {
             drill.await("the former store's note of it", () -> !store.names("2").equals(beforeTheMove));
             drill.playMinute();
             awaitBackup(drill);
-            drill.await(
-                    "the closed day",
-                    () -> store.namesInFolder("new").toString().contains("closed.plan"));
+            assertThat(store.namesInFolder("new")).anyMatch(name -> name.endsWith("closed.plan"));
 
             loseEveryMachine(drill);
             operator(drill, "recover", "--confirm=restore,abandon-day,give-up-days,take-over-store")
@@ -454,6 +453,13 @@ class ObjectStoreIT {
             drill.awaitWithheld("are copies");
             drill.await("the refusal", () -> drill.readStatus(START) == 401);
             assertThat(drill.run("admin", "token", "list").ok()).contains("ingest");
+
+            // These folders may as well be a rehearsal's, beside originals that obey the store's marks.
+            Set<String> marks = store.names("revoked/");
+            drill.run("admin", "token", "revoke", "ingest").failsWith("until the halt ends");
+            drill.run("admin", "abandon-day").ok();
+            drill.awaitStatus("the first look at the folder", Status::needsStoreTakeover);
+            assertThat(store.names("revoked/")).isEqualTo(marks);
         }
     }
 

@@ -1,6 +1,5 @@
 package hushcount.server.backup.continuous;
 
-import java.util.function.Predicate;
 import hushcount.formats.Minutes;
 import hushcount.server.bucket.Bucket;
 import hushcount.server.settings.StoreSettings;
@@ -15,6 +14,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -72,10 +72,11 @@ final class Sweeper {
      * has deleted can still be brought back, unless a later checkpoint outdoes it. Returns whether none is left.
      */
     boolean eraseOldMarkers(NavigableSet<Checkpoint> listed) throws IOException {
-        Predicate<String> isOutdone = name -> Checkpoint.among(List.of(name.replaceFirst("\\.index$", ".plan"))).stream()
-                .anyMatch(deleted -> !deleted.closed()
-                        && listed.tailSet(deleted, false).stream()
-                                .anyMatch(later -> later.dayName().equals(deleted.dayName())));
+        Predicate<String> isOutdone =
+                name -> Checkpoint.among(List.of(name.replaceFirst("\\.index$", ".plan"))).stream()
+                        .anyMatch(deleted -> !deleted.closed()
+                                && listed.tailSet(deleted, false).stream()
+                                        .anyMatch(later -> later.dayName().equals(deleted.dayName())));
         int marks = bucket.eraseDeleted(ReleaseMarks.FOLDER, _ -> true, MOST_ERASED_AT_ONCE);
         return marks + bucket.eraseDeleted(Checkpoint.FOLDER, isOutdone, MOST_ERASED_AT_ONCE) == 0;
     }

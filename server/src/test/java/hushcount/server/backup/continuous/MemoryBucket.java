@@ -1,6 +1,5 @@
 package hushcount.server.backup.continuous;
 
-import java.util.function.Predicate;
 import hushcount.server.bucket.Bucket;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -16,6 +15,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 
 /** A store's folder that can fail after some requests, and let the write that failed land later. */
 final class MemoryBucket implements Bucket {

@@ -1,20 +1,25 @@
 package hushcount.server.backup.continuous;
 
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import hushcount.env.Environment;
+import hushcount.fixtures.Eventually;
 import hushcount.formats.Minutes;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.admin.DayBackups;
 import hushcount.server.control.PaperCluster;
 import hushcount.server.control.release.ExpiryGuard;
 import hushcount.server.identity.Genesis;
+import hushcount.server.settings.StoreAddress;
 import hushcount.server.view.Day;
 import java.io.IOException;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -173,15 +178,68 @@ class StoreCareTest {
 
     @Test
     void anotherFolderMustHaveTheDaysThatHaveLeftTheNodes() throws IOException {
-        first.publishThrough(Minutes.firstOf(DAY + 1));
+        first.publishThrough(Minutes.firstOf(DAY + 3));
         first.backUp();
-        List<Day> days = List.of(first.day(DAY));
+        List<Day> days = List.of(first.day(DAY), first.day(DAY + 1), first.day(DAY + 2));
         MemoryBucket next = new MemoryBucket();
         assertThat(StoreMove.objectionTo(next, days)).isPresent();
+        for (String missed : bucket.namesWith(StoredFile.ARCHIVES)) {
+            next.objects.putAll(bucket.objects);
+            assertThat(StoreMove.objectionTo(next, days)).isEmpty();
+            next.delete(missed);
+            assertThat(StoreMove.objectionTo(next, days)).as(missed).isPresent();
+        }
+    }
+
+    @Test
+    void aMoveIsAskedForAgainUntilTheSearchEndsAndAMendedCopyIsSearchedAgain() throws IOException {
+        first.publishThrough(Minutes.firstOf(DAY + 1));
+        first.backUp();
+        MemoryBucket next = new MemoryBucket();
+        StoreMove move = new StoreMove(Environment.SYSTEM, _ -> next);
+        StoreAddress address = StoreAddress.parse("s3://other?region=north");
+        assertThat(finalAnswerOf(move, address)).hasMessageContaining("lacks " + Minutes.formatDay(DAY));
         next.objects.putAll(bucket.objects);
-        assertThat(StoreMove.objectionTo(next, days)).isEmpty();
-        next.delete(next.namesWith(StoredFile.ARCHIVES).getLast());
-        assertThat(StoreMove.objectionTo(next, days)).isPresent();
+        assertThat(finalAnswerOf(move, address)).isNull();
+        next.objects.clear();
+        assertThat(finalAnswerOf(move, StoreAddress.parse("s3://third?region=north")))
+                .hasMessageContaining("lacks");
+    }
+
+    private @Nullable Throwable finalAnswerOf(StoreMove move, StoreAddress next) {
+        AtomicReference<@Nullable Throwable> answer = new AtomicReference<>();
+        Eventually.await("the search", () -> {
+            answer.set(catchThrowable(() -> move.requireDaysIn(next, List.of(first.day(DAY)))));
+            return !String.valueOf(answer.get()).contains("Ask again");
+        });
+        return answer.get();
+    }
+
+    @Test
+    void aNewStoreIsBackedUpOnlyAsFarAsItHasEveryEarlierDay() throws IOException {
+        first.publishThrough(Minutes.firstOf(DAY + 3));
+        first.backUp();
+        assertThat(first.backedUpMinute()).contains(Minutes.firstOf(DAY + 3));
+
+        // Its plans are there, as in a copy that is still under way.
+        bucket.deleteAll(StoredDay.folderOf(StoredDay.nameOf(first.day(DAY + 1))));
+        first.lackedOf(DAY + 1).add(0);
+        first.nameAnotherStore();
+        assertThat(first.backedUpMinute()).isEmpty();
+        assertThatThrownBy(first::backUp).hasMessageContaining("is not uploaded yet");
+        assertThat(first.backedUpMinute()).contains(Minutes.lastOf(DAY));
+
+        first.lackedOf(DAY + 1).clear();
+        first.backUp();
+        assertThat(first.backedUpMinute()).contains(Minutes.firstOf(DAY + 3));
+    }
+
+    @Test
+    void aDayWhoseEndIsNotStoredYetIsBackedUpAsFarAsItsLastCheckpoint() throws IOException {
+        first.publishThrough(Minutes.firstOf(DAY + 1));
+        first.lackedOf(DAY).add(0);
+        assertThatThrownBy(first::backUp).hasMessageContaining("is not uploaded yet");
+        assertThat(first.backedUpMinute()).contains(PaperCluster.FIRST_MINUTE);
     }
 
     @Test

@@ -55,8 +55,9 @@ final class StoringCluster {
     private final ReleaseMarks marks;
     private StoreAddress address = ADDRESS;
     private final DayUpload uploads = new DayUpload(this::upload, day -> Json.write(new ClosedDay(day)));
-    final ClosedDays closedDays =
-            new ClosedDays(uploads, (_, day, offloaded) -> change(day.number(), now -> now.withOffloaded(offloaded)));
+    final BackupReach reach = new BackupReach();
+    final ClosedDays closedDays = new ClosedDays(
+            uploads, (_, day, offloaded) -> change(day.number(), now -> now.withOffloaded(offloaded)), reach);
 
     /** By day, the shards of which the nodes have no file. */
     private final Map<Integer, Set<Integer>> lacked = new HashMap<>();
@@ -143,8 +144,17 @@ final class StoringCluster {
                 .filter(newest -> !newest.day().closed());
         if (open.isPresent()) {
             uploads.storeOpen(round, open.get().day(), open.get().proof());
+            reach.noteWhole(
+                    round,
+                    new StoredDay(bucket, open.get().day())
+                            .checkpointAt(open.get().proof()));
         }
+        List.of(BackupReach.Part.values()).forEach(part -> reach.noteStored(round, part));
         closedDays.bringUpToDate(round);
+    }
+
+    Optional<Integer> backedUpMinute() {
+        return reach.minuteIn(address, view().schedule());
     }
 
     void takeOver() throws IOException {

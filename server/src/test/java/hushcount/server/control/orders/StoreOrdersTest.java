@@ -22,6 +22,7 @@ import hushcount.server.view.Progress;
 import hushcount.server.view.StoreWriter;
 import hushcount.server.view.View;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
@@ -83,12 +84,36 @@ class StoreOrdersTest {
         assertThatThrownBy(() -> apply("")).hasMessageContaining("Ask again");
         cluster.lacking.add(5);
         cluster.report((_, _) -> List.of());
-        assertThatThrownBy(() -> apply("")).hasMessageContaining("some days of counter 5");
+        assertThatThrownBy(() -> apply("")).hasMessageContaining("may have all of 2026-03-05");
 
         cluster.lacking.clear();
         cluster.report((_, _) -> List.of());
         apply("");
         assertThat(cluster.state.schedule().store()).isNull();
+    }
+
+    @Test
+    void anotherStoreMustHaveADayUntilTheNodesHaveReportedItBack() {
+        publish(60);
+        cluster.commit(
+                orders().offload(new Protocol.Offload(cluster.state.schedule().version(), Set.of(DAY)))
+                        .next());
+        apply(STORE);
+        assertThatThrownBy(this::daysThatAMoveRequires).hasMessageContaining("Ask again");
+        cluster.lacking.add(5);
+        cluster.report((_, _) -> List.of());
+        assertThat(daysThatAMoveRequires()).containsExactly(DAY);
+
+        cluster.lacking.clear();
+        cluster.report((_, _) -> List.of());
+        assertThat(daysThatAMoveRequires()).isEmpty();
+    }
+
+    private List<Integer> daysThatAMoveRequires() {
+        List<Day> required = new ArrayList<>();
+        orders().requireMoveKeepsEveryDay(
+                        SettingsToml.parse(STORE.replace("counts", "other")), (_, days) -> required.addAll(days));
+        return required.stream().map(Day::number).toList();
     }
 
     @Test
