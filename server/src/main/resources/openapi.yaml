@@ -421,6 +421,8 @@ paths:
                 from: {description: "take-over-store: the other_store_writer of the status", type: integer}
                 shard: {description: declare-lost, type: integer}
                 survivor: {description: declare-lost, type: string}
+                gone: {description: "declare-lost and abandon-day: the nodes that show-trouble named. The order is refused once one is back.", type: array, items: {type: string}}
+                halted: {description: "abandon-day: it is meant for a halt, and is refused once that is over", type: boolean}
                 day: {description: abandon-day, type: string, format: date}
                 token: {description: "create-token: its name, its role (ingest, analyst, monitor or operator), the sha256 of its secret and, if it is to end, the time when it expires. An analyst's may have a grant, with where (lists of values by name), sees_ahead and its rate in reads a second. With sign_on (issuer, client, group and perhaps claim and scopes) it is for that group's members, and its secret opens nothing.", type: object}
                 name: {description: revoke-token, type: string}

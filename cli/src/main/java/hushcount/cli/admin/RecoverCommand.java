@@ -226,7 +226,7 @@ final class RecoverCommand implements Callable<Integer> {
                 && !deadline.passed()) {
             Deadline.sleep(AdminCommand.POLL_PAUSE);
         }
-        return ask(api);
+        return LastResorts.troubleOf(api);
     }
 
     private static Trouble awaitChange(Api api, Trouble before) {
@@ -234,7 +234,7 @@ final class RecoverCommand implements Callable<Integer> {
         Trouble now = examine(api);
         while (isUnderWay(before, now) && !deadline.passed()) {
             Deadline.sleep(AdminCommand.POLL_PAUSE);
-            now = ask(api);
+            now = LastResorts.troubleOf(api);
         }
         if (now.equals(before)) {
             throw new Failure(
@@ -246,10 +246,6 @@ final class RecoverCommand implements Callable<Integer> {
     /** A cluster that goes on first asks its store, which takes a moment. */
     static boolean isUnderWay(Trouble before, Trouble now) {
         return now.equals(before) || now.kind() == Kind.DELAYED || now.kind() == Kind.AWAITS_STORE;
-    }
-
-    private static Trouble ask(Api api) {
-        return Json.MAPPER.treeToValue(api.admin(new AdminRequest.ShowTrouble()), Trouble.class);
     }
 
     private static String account(Trouble trouble, Status status) {

@@ -1,5 +1,8 @@
 package hushcount.server.admin;
 
+import com.fasterxml.jackson.annotation.Nulls;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
@@ -118,7 +121,12 @@ public sealed interface AdminRequest {
     /** The ids that can never be used again. */
     record ListRemovedNodes() implements AdminRequest {}
 
-    record DeclareLost(int shard, String survivor) implements AdminRequest {}
+    /** @param gone the nodes that were silent when the operator decided. It is refused if one of the shard's is back. None below level 6. */
+    record DeclareLost(int shard, String survivor, @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> gone) implements AdminRequest {
+        public DeclareLost(int shard, String survivor) {
+            this(shard, survivor, List.of());
+        }
+    }
 
     /** The operator's word that the copied folders are the newest, and that their originals will never run again. */
     record DeclareMoved() implements AdminRequest {}
@@ -139,7 +147,18 @@ public sealed interface AdminRequest {
     /** The operator's word that no earlier cluster of the same folders ran on the day on which this one was created. */
     record Begin() implements AdminRequest {}
 
-    record AbandonDay(LocalDate day) implements AdminRequest {}
+    /**
+     * It carries the trouble that the operator saw, from level 6 on, and is refused once that is over.
+     *
+     * @param gone the silent nodes that held the release up
+     * @param halted whether it was a halt
+     */
+    record AbandonDay(LocalDate day, @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> gone,
+            @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean halted) implements AdminRequest {
+        public AbandonDay(LocalDate day) {
+            this(day, List.of(), false);
+        }
+    }
 
     record CreateToken(Token token) implements AdminRequest {}
 

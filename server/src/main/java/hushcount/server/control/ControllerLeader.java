@@ -1,5 +1,6 @@
 package hushcount.server.control;
 
+import hushcount.server.control.orders.Fencing;
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
 import hushcount.privacy.DayPlan;
@@ -144,6 +145,9 @@ final class ControllerLeader {
             }
             log.commit(Calendar.noticeFailedAudit(state(), report));
         }
+        for (Heartbeat heartbeat : heartbeats) {
+            log.commit(Fencing.lift(state(), heartbeat).filter(_ -> hasHeardAllThatRun()));
+        }
         OptionalLong now = now();
         log.commit(expiry.observe(state(), lagMillis(now), steadyMillis()));
         if (log.commit(Calendar.publish(state(), nodeReports).map(next -> expiry.review(state(), next)))) {
@@ -285,12 +289,13 @@ final class ControllerLeader {
             throws ExecutionException, InterruptedException, TimeoutException {
         log.confirmLead();
         long now = now().orElseThrow(() -> new TimeoutException("waiting for the other nodes' clocks"));
-        Ruling ruling = judge.apply(new Administration(
+        Administration admin = new Administration(
                 state(),
                 nodeReports,
                 now,
                 overdue(),
-                (shard, survivor) -> office.survivorCheck().examine(state(), nodeReports, shard, survivor)));
+                (shard, survivor) -> office.survivorCheck().examine(state(), nodeReports, shard, survivor));
+        Ruling ruling = new Fencing(office.peers(), state(), nodeReports).guard(() -> judge.apply(admin));
         if (ruling.next().version() == state().version()) {
             return ruling.outcome();
         }

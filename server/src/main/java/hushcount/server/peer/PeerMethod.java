@@ -107,6 +107,8 @@ public final class PeerMethod {
     public static final int CLOCK = 77;
     /** What a node knows of a ledger shard that is to be rescued. */
     public static final int TESTIFY = 78;
+    /** From the controller's leader: a view's version. The node gives no verdicts until it has followed a newer one. */
+    public static final int FENCE = 178;
     /** To the controller's leader: a closed day from a backup. */
     public static final int RESTORE_DAY = 79;
     /** To the controller's leader: its settings, tokens, audit log and spent budget, for a backup. */

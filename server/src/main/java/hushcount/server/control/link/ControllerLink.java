@@ -1,5 +1,6 @@
 package hushcount.server.control.link;
 
+import java.util.concurrent.atomic.AtomicLong;
 import hushcount.env.Clock;
 import hushcount.env.Environment;
 import hushcount.env.Urgency;
@@ -58,6 +59,7 @@ public final class ControllerLink implements ClusterView, ControllerClient, Auto
     private final Worker keeper;
     private final Worker adopter;
     private final ExecutorService witnessWriter;
+    private final AtomicLong fencedVersion = new AtomicLong();
 
     private volatile @Nullable Reporter reporter;
     private volatile @Nullable StartCheck startCheck;
@@ -84,11 +86,16 @@ public final class ControllerLink implements ClusterView, ControllerClient, Auto
                 PeerMethod.WITNESS,
                 request -> CompletableFuture.supplyAsync(
                         () -> Json.write(witness.record(Json.read(request, Witness.Request.class))), witnessWriter));
+        peers.register(PeerMethod.FENCE, request -> {
+            fencedVersion.accumulateAndGet(Json.read(request, Long.class), Math::max);
+            reportSoon();
+            return CompletableFuture.completedFuture(Protocol.NOTHING);
+        });
     }
 
     public void start(Supplier<NodeReport> reports) {
         Reporter reporting =
-                new Reporter(env, rosters, heads, leader, new Reporter.Sources(reports, views::current, witness));
+                new Reporter(env, rosters, heads, leader, new Reporter.Sources(reports, views::current, witness, this::fencedVersion));
         reporter = reporting;
         head.start();
         reporting.start();
@@ -116,6 +123,11 @@ public final class ControllerLink implements ClusterView, ControllerClient, Auto
     @Override
     public Duration age() {
         return views.age();
+    }
+
+    @Override
+    public long fencedVersion() {
+        return fencedVersion.get();
     }
 
     @Override

@@ -1,5 +1,6 @@
 package hushcount.server.control.link;
 
+import java.util.function.LongSupplier;
 import hushcount.env.Environment;
 import hushcount.env.Urgency;
 import hushcount.formats.Json;
@@ -25,7 +26,7 @@ final class Reporter implements AutoCloseable {
     private static final Duration HEDGE = Duration.ofMillis(250);
 
     /** What a heartbeat is made of. */
-    record Sources(Supplier<NodeReport> reports, Supplier<@Nullable View> views, Witness witness) {}
+    record Sources(Supplier<NodeReport> reports, Supplier<@Nullable View> views, Witness witness, LongSupplier fencedVersion) {}
 
     private final Environment env;
     private final RosterKeeper rosters;
@@ -66,8 +67,10 @@ final class Reporter implements AutoCloseable {
         // Read first, so that the report is made under this view or a newer one.
         View seen = sources.views().get();
         NodeReport report = sources.reports().get();
+        long version = seen == null ? 0 : seen.version();
+        boolean fenced = seen != null && version <= sources.fencedVersion().getAsLong();
         byte[] heartbeat = Json.write(
-                new Heartbeat(report, sources.witness().minute(), seen == null ? 0 : seen.version(), run, ++serial));
+                new Heartbeat(report, sources.witness().minute(), version, run, ++serial, fenced));
         CompletableFuture<?> sent = heads.inUse()
                 ? heads.call(
                         PeerMethod.CELL_REPORT,

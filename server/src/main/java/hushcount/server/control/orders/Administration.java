@@ -90,13 +90,13 @@ public record Administration(
             case AdminRequest.ShowTrouble() -> unchanged(new Triage(state, nodeReports, overdue).examine());
             case AdminRequest.GiveUp(String node) -> giveUp(node);
             case AdminRequest.GiveUpDays() -> giveUpDays();
-            case AdminRequest.DeclareLost(int shard, String survivor) -> declareLost(shard, survivor);
+            case AdminRequest.DeclareLost order -> declareLost(order);
             case AdminRequest.DeclareMoved() -> declareMoved();
             case AdminRequest.SkipStoreCheck() -> new StoreOrders(state, nodeReports).skipCheck();
             case AdminRequest.TakeOverStore(int from) -> new StoreOrders(state, nodeReports).takeOver(from);
             case AdminRequest.Claim _ -> claim();
             case AdminRequest.Begin() -> begin();
-            case AdminRequest.AbandonDay(LocalDate day) -> abandon(day);
+            case AdminRequest.AbandonDay order -> abandon(order);
             case AdminRequest.CreateToken(Token token) -> createToken(token);
             case AdminRequest.RevokeToken(String name) -> revokeToken(name);
             case AdminRequest.ApplyConfig(Settings settings) -> applyConfig(settings);
@@ -298,7 +298,9 @@ public record Administration(
         return next.equals(state) ? unchanged(answer) : new Decision(next, "give-up-days", answer);
     }
 
-    private Decision declareLost(int id, String survivor) {
+    private Decision declareLost(AdminRequest.DeclareLost order) {
+        int id = order.shard();
+        String survivor = order.survivor();
         Topology old = state.topology();
         LedgerShard shard = old.ledger(id).orElseThrow(() -> new Refusal(404, "There is no ledger shard " + id + "."));
         Map<String, Object> answer = Map.of("shard", id, "survivor", survivor);
@@ -329,7 +331,7 @@ public record Administration(
             throw new Refusal(
                     409, first + " is still checking its copy of ledger " + id + ". Wait for it, or stop it first.");
         }
-        requireLeasesOut(List.of(shard));
+        new WriteOff(state, nodeReports).requireNeedFor(order, shard);
         LedgerShard rescued = new LedgerShard(
                 id,
                 shard.range(),
@@ -350,18 +352,6 @@ public record Administration(
 
     private boolean wasOrdered(String action) {
         return state.audit().stream().anyMatch(entry -> entry.action().equals(action));
-    }
-
-    /** Nodes that are cut off, and not dead, must have stopped acknowledging before their copies are written off. */
-    private void requireLeasesOut(List<LedgerShard> shards) {
-        for (LedgerShard shard : shards) {
-            if (nodeReports.mayAcknowledgeUnheard(shard)) {
-                throw new Refusal(
-                        503,
-                        "The silent nodes of ledger " + shard.id()
-                                + " may still be acknowledging events, for under a minute. Ask again.");
-            }
-        }
     }
 
     /** {@code Founding} has checked the proof. */
@@ -386,7 +376,8 @@ public record Administration(
                 Map.of("halted", moved.halted()));
     }
 
-    private Decision abandon(LocalDate named) {
+    private Decision abandon(AdminRequest.AbandonDay order) {
+        LocalDate named = order.day();
         int today = Minutes.day(Minutes.of(nowMillis));
         boolean isOver = named.toEpochDay() < today;
         boolean sparesToday =
@@ -421,7 +412,9 @@ public record Administration(
                     503, "The counters are still saving the last release, which needs the old ledgers. Ask again.");
         }
         requireNoWayToSaveLastRelease();
-        requireLeasesOut(state.topology().ledgers());
+        WriteOff writeOff = new WriteOff(state, nodeReports);
+        writeOff.requireNeedFor(order);
+        state.topology().ledgers().forEach(writeOff::requireLeasesOut);
         ControllerState saved = Savepoints.fallBack(state, nodeReports);
         Publication kept = saved.progress().published();
         if (kept == null || kept.equals(state.progress().published())) {

@@ -1,0 +1,25 @@
+package hushcount.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hushcount.fixtures.Lengthy;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+@Lengthy
+class LastResortTest {
+    static LongStream seeds() {
+        return LongStream.range(0, 2L * LastResort.ALL.size());
+    }
+
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("seeds")
+    void anOrderActsOnlyWhileItIsNeededAndLosesNoLaterEvent(long seed) {
+        Outcome outcome = Simulation.run(Scenario.lastResort(seed), line -> { if (line.contains("CARRIED") || line.contains("REFUSED")) System.out.println(seed + " " + LastResort.of(seed) + line); });
+        assertThat(outcome.violations())
+                .as("seed %d, %s", seed, LastResort.of(seed))
+                .isEmpty();
+        assertThat(outcome.countedEvents()).isPositive();
+    }
+}
