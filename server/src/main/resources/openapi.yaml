@@ -393,6 +393,15 @@ paths:
           description: The ticket.
           content: {application/json: {schema: {type: object, required: [ticket], properties: {ticket: {type: string}}}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/challenge:
+    get:
+      summary: What the commands sign with ca.key, while a halted cluster may have forgotten its tokens
+      security: []
+      responses:
+        "200":
+          description: At any other time the answer is 409.
+          content: {application/json: {schema: {type: object, required: [cluster, nonce], properties: {cluster: {type: string}, nonce: {type: string}}}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/admin/{action}:
     post:
       summary: Change or inspect the cluster (role operator)
@@ -417,7 +426,7 @@ paths:
                 length: {description: "begin-maintenance: how long the mark lasts, such as PT1H", type: string}
                 before: {description: "retire-certificates and retire-join-secrets: those that became valid earlier are refused", $ref: "#/components/schemas/Time"}
                 even_in_use: {description: "retire-join-secrets: also if that cuts running nodes off", type: boolean}
-                proof: {description: "claim: a signature by admin/ca.key, which the commands make", type: string}
+                proof: {description: "claim: a signature of the challenge by admin/ca.key, which the commands make", type: string}
                 from: {description: "take-over-store: the other_store_writer of the status", type: integer}
                 shard: {description: declare-lost, type: integer}
                 survivor: {description: declare-lost, type: string}

@@ -1,5 +1,6 @@
 package hushcount.server.control;
 
+import java.util.function.Predicate;
 import hushcount.env.Clock;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.admin.Refusal;
@@ -39,7 +40,7 @@ public record Founding(Genesis genesis, FoundingPermit permit, PublicKey authori
     }
 
     /** Throws {@link Refusal} unless the request may be decided. */
-    void admit(AdminRequest request, Progress progress) {
+    void admit(AdminRequest request, Progress progress, Predicate<String> provesClaim) {
         if (!progress.holds(Hold.UNCLAIMED)
                 || request instanceof AdminRequest.SetClock
                 || request instanceof AdminRequest.ShowTrouble) {
@@ -48,8 +49,8 @@ public record Founding(Genesis genesis, FoundingPermit permit, PublicKey authori
         if (!(request instanceof AdminRequest.Claim(String proof))) {
             throw new Refusal(409, Progress.UNCLAIMED_REASON + " `hushcount status` says what to do.");
         }
-        if (!OwnersProof.holds(proof, authority)) {
-            throw new Refusal(403, "That key is not this cluster's admin/ca.key.");
+        if (!provesClaim.test(proof)) {
+            throw new Refusal(403, "That key is not this cluster's admin/ca.key, or its proof answers an earlier challenge.");
         }
     }
 }

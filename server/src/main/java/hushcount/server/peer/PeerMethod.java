@@ -109,6 +109,10 @@ public final class PeerMethod {
     public static final int TESTIFY = 78;
     /** From the controller's leader: a view's version. The node gives no verdicts until it has followed a newer one. */
     public static final int FENCE = 178;
+    /** To the controller's leader: answered with the challenge for the owner of the authority's key. */
+    public static final int CHALLENGE = 179;
+    /** To the controller's leader: that owner's proof, answered with how long it stands in for a token. */
+    public static final int STAND_IN = 180;
     /** To the controller's leader: a closed day from a backup. */
     public static final int RESTORE_DAY = 79;
     /** To the controller's leader: its settings, tokens, audit log and spent budget, for a backup. */

@@ -97,6 +97,11 @@ public record Progress(
         return rolledBack() || !holds.isEmpty();
     }
 
+    /** Whether the cluster is halted in a way that may have cost it its operators' tokens. */
+    public boolean mayLackTokens() {
+        return holds(Hold.UNCLAIMED) || rolledBack() || copied();
+    }
+
     /** Whether the next minute may have been published before. */
     public boolean rolledBack() {
         return lostThroughMinute >= nextMinute;

@@ -1,5 +1,6 @@
 package hushcount.server.http;
 
+import hushcount.server.admin.Refusal;
 import hushcount.formats.Json;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Calibration;
@@ -164,5 +165,15 @@ final class StagedController extends StagedViews implements ControllerClient {
         requests.add(request);
         lastTicket = ticket;
         return CompletableFuture.completedFuture(Json.MAPPER.createObjectNode().put("by", operator));
+    }
+
+    @Override
+    public CompletableFuture<JsonNode> challenge() {
+        return CompletableFuture.failedFuture(new Refusal(409, "The cluster knows its tokens."));
+    }
+
+    @Override
+    public CompletableFuture<Duration> standIn(String proof) {
+        return CompletableFuture.completedFuture(Duration.ZERO);
     }
 }

@@ -177,6 +177,16 @@ public final class ControllerLink implements ClusterView, ControllerClient, Auto
         return order(PeerMethod.ADMIN, order);
     }
 
+    @Override
+    public CompletableFuture<JsonNode> challenge() {
+        return order(PeerMethod.CHALLENGE, "");
+    }
+
+    @Override
+    public CompletableFuture<Duration> standIn(String proof) {
+        return order(PeerMethod.STAND_IN, proof).thenApply(left -> Json.MAPPER.treeToValue(left, Duration.class));
+    }
+
     public CompletableFuture<JsonNode> restore(Protocol.Restoration restoration) {
         return order(PeerMethod.RESTORE_DAY, restoration);
     }

@@ -1,5 +1,8 @@
 package hushcount.server.control.orders;
 
+import java.util.function.Supplier;
+import hushcount.server.admin.Refusal;
+import hushcount.formats.Json;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
@@ -57,7 +60,20 @@ public final class Protocol {
      *
      * @param status an HTTP status; unless it is 200, the body is the text of the refusal
      */
-    public record Outcome(int status, JsonNode body) {}
+    public record Outcome(int status, JsonNode body) {
+        static Outcome of(Refusal refusal) {
+            return new Outcome(refusal.status(), Json.MAPPER.valueToTree(refusal.getMessage()));
+        }
+
+        /** The answer to a question, which may throw {@link Refusal}. */
+        public static Outcome of(Supplier<Object> question) {
+            try {
+                return new Outcome(200, Json.MAPPER.valueToTree(question.get()));
+            } catch (Refusal refusal) {
+                return of(refusal);
+            }
+        }
+    }
 
     private Protocol() {}
 }
