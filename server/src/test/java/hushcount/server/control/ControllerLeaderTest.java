@@ -477,6 +477,9 @@ class ControllerLeaderTest implements Peers {
                     ? CompletableFuture.completedFuture(Json.write(0))
                     : CompletableFuture.failedFuture(new IOException(node + " lacks the day's end"));
         }
+        if (method == PeerMethod.FENCE) {
+            return CompletableFuture.completedFuture(new byte[0]);
+        }
         assertThat(method).isEqualTo(PeerMethod.WITNESS);
         Witness.Request asked = Json.read(request, Witness.Request.class);
         if (asked.minute() > 0) {

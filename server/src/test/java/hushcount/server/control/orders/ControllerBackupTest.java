@@ -609,7 +609,7 @@ class ControllerBackupTest {
     }
 
     private void abandonNaming(int day) {
-        cluster.report((_, _) -> List.of());
+        cluster.waitOutARestart();
         cluster.order(new AdminRequest.AbandonDay(LocalDate.ofEpochDay(DAY + day)), now, true);
     }
 
