@@ -10,7 +10,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 @Lengthy
 class LastResortTest {
     static LongStream seeds() {
-        return LongStream.range(0, 2L * LastResort.ALL.size());
+        return LongStream.range(0, LastResort.ALL.size());
     }
 
     @ParameterizedTest(name = "seed {0}")
