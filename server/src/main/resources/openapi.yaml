@@ -456,6 +456,7 @@ paths:
                   counter_shards: {description: Of the cluster's first day. No day has fewer., type: integer}
                   counter_shards_by_day: {type: object, additionalProperties: {type: integer}}
                   releases_by_day: {description: "A fingerprint of each day's releases, to tell whether a backup holds the same.", type: object, additionalProperties: {type: string}}
+                  whole_releases_by_day: {description: "For a day that was cut back, the fingerprint that it will have if its end returns.", type: object, additionalProperties: {type: string}}
                   days: {type: array, items: {type: string, format: date}}
                   controller: {description: "The file with the settings, tokens, audit log and spent budget; null while the cluster is halted.", type: [string, "null"]}
         default: {$ref: "#/components/responses/Problem"}

@@ -53,7 +53,7 @@ record LastResorts(Connection connection, Trouble seen) {
                 + answer.required("resumes").asString() + ".");
         if (answer.has("lost_after")) {
             System.out.println("The releases after " + answer.get("lost_after").asString()
-                    + " are lost, unless a node that had saved them returns.");
+                    + " give 503 until a node that had saved them returns, or you run 'hushcount admin give-up-days'.");
         }
     }
 

@@ -82,7 +82,7 @@ public final class Access {
         return new ScopedCounters(all, charts.reader(all, seen), new Editions(seen, stops));
     }
 
-    /** The embargo goes by the minute that is being published, which neither this node's clock nor the request can move ahead. */
+    /** The embargo goes by the cluster's time, which neither this node's clock nor the request can move ahead. */
     private Scope scopeOf(Token token) {
         Grant grant = token.grant();
         // A label's token sees only that label's records, so those are its own.
@@ -91,6 +91,6 @@ public final class Access {
                 || grant.where().containsKey("label");
         return new Scope(
                 grant.where(),
-                seesAhead ? "" : WatchList.timeOf(releases.view().progress().nextMinute()));
+                seesAhead ? "" : WatchList.timeOf(releases.embargoMinute()));
     }
 }

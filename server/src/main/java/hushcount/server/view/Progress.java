@@ -146,7 +146,7 @@ public record Progress(
         return testClockMillis == 0 ? machine.currentTimeMillis() : testClockMillis;
     }
 
-    /** With an earlier publication as the newest. The later ones count as lost. */
+    /** With another publication that was made as the newest. Any later ones count as lost. */
     public Progress endingAt(Publication last) {
         return new Progress(
                 last, nextMinute, durableMinute, testClockMillis, accountedMinute(), holds, agreed, salting);

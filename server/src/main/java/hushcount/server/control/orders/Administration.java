@@ -291,7 +291,7 @@ public record Administration(
         }
         Map<String, Boolean> answer = Map.of("given_up", true);
         ControllerState next = new GivenUpShards(state, nodeReports).accept(_ -> true);
-        next = new PriceCopies(next, nodeReports).giveUpLost();
+        next = CutOffEnds.giveUp(new PriceCopies(next, nodeReports).giveUpLost());
         if (!next.schedule().lost().equals(LostDays.NONE)) {
             next = next.with(next.schedule().withLostDaysGivenUp());
         }

@@ -1,5 +1,6 @@
 package hushcount.server.control.release;
 
+import hushcount.server.view.Progress;
 import hushcount.formats.Minutes;
 import hushcount.server.control.state.ControllerState;
 import hushcount.server.view.Day;
@@ -64,9 +65,20 @@ public final class CutOffEnds {
         if (last == null || !last.isWhole().join() || !ends.contains(last.end())) {
             return Optional.empty();
         }
+        Publication end = last.end();
+        Progress progress = state.progress();
+        boolean isNewest = progress.published() == null || progress.published().minute() < end.minute();
         return state.schedule()
-                .day(Minutes.day(last.end().minute()))
-                .map(day -> state.with(state.schedule().with(day.closedWith(last.end()))));
+                .day(Minutes.day(end.minute()))
+                .map(day -> state.with(state.schedule().with(day.closedWith(end))))
+                .map(whole -> isNewest ? whole.with(progress.endingAt(end)) : whole);
+    }
+
+    /** Readers are then told that those minutes have no release, so they must not come back by themselves. */
+    public static ControllerState giveUp(ControllerState state) {
+        Schedule old = state.schedule();
+        List<Day> days = old.days().stream().map(day -> day.withCutOff(null)).toList();
+        return days.equals(old.days()) ? state : state.with(old.withDays(old.firstMinute(), days));
     }
 
     /** One shard after another, since the usual answer is no. */

@@ -165,7 +165,6 @@ class StoreOrdersTest {
     }
 
     @Test
-    @KnownBug(ids = "O557", shownBy = "the newest release")
     void anEndThatComesBackIsTheNewestReleaseAgain() {
         publish(2);
         ClosedDay stored = checkpoint();
