@@ -32,7 +32,8 @@ record LastResort(Course course, boolean abandons, boolean carriesTrouble) {
 
     static final List<LastResort> ALL = Stream.of(Course.values())
             .flatMap(course -> Stream.of(false, true)
-                    .flatMap(abandons -> Stream.of(false, true).map(carries -> new LastResort(course, abandons, carries))))
+                    .flatMap(abandons ->
+                            Stream.of(false, true).map(carries -> new LastResort(course, abandons, carries))))
             .toList();
 
     /** Somewhat longer than an order waits for the leases, so that it comes first in some runs. */
@@ -49,7 +50,8 @@ record LastResort(Course course, boolean abandons, boolean carriesTrouble) {
         cluster.settle();
         String leader = cluster.insist(
                         "the status",
-                        () -> cluster.any().ask(api -> api.services().link.status().get()))
+                        () -> cluster.any()
+                                .ask(api -> api.services().link.status().get()))
                 .controller();
         LedgerShard shard = world.pick(cluster.freshView().topology().ledgers().stream()
                 .filter(any -> course == Course.REBOOT
@@ -58,8 +60,11 @@ record LastResort(Course course, boolean abandons, boolean carriesTrouble) {
                 .toList());
         List<String> members = shard.placement().members();
         String survivor = members.contains(leader) ? leader : world.pick(members);
-        List<String> two = members.stream().filter(node -> !node.equals(survivor)).toList();
-        List<String> rest = Cluster.ids(cluster.nodes).stream().filter(node -> !two.contains(node)).toList();
+        List<String> two =
+                members.stream().filter(node -> !node.equals(survivor)).toList();
+        List<String> rest = Cluster.ids(cluster.nodes).stream()
+                .filter(node -> !two.contains(node))
+                .toList();
         world.note("  " + this + " on " + two + " of ledger " + shard.id());
         Operator operator = new Operator(stage, cluster.named(leader), shard.id(), survivor);
         // Only a minute's end withholds a release, and lets the day be abandoned.
@@ -67,7 +72,8 @@ record LastResort(Course course, boolean abandons, boolean carriesTrouble) {
         switch (course) {
             case REBOOT -> {
                 two.forEach(node -> cluster.named(node).losePower());
-                operator.racesAgainst(() -> two.forEach(node -> cluster.named(node).start()));
+                operator.racesAgainst(
+                        () -> two.forEach(node -> cluster.named(node).start()));
             }
             case CUT_OFF -> {
                 separate(world.network, two, rest);
@@ -167,7 +173,11 @@ record LastResort(Course course, boolean abandons, boolean carriesTrouble) {
         private Trouble look() throws InterruptedException {
             return Json.MAPPER.treeToValue(
                     stage.cluster()
-                            .insist("the trouble", () -> desk.ask(api -> Cluster.give(api.services().link, new AdminRequest.ShowTrouble()).get())),
+                            .insist(
+                                    "the trouble",
+                                    () -> desk.ask(
+                                            api -> Cluster.give(api.services().link, new AdminRequest.ShowTrouble())
+                                                    .get())),
                     Trouble.class);
         }
     }

@@ -1,16 +1,16 @@
 package hushcount.cli.admin;
 
-import hushcount.server.tls.OwnersProof.Purpose;
-import hushcount.server.tls.OwnersProof.Challenge;
-import hushcount.formats.Json;
 import hushcount.cli.api.Api;
 import hushcount.cli.api.Connection;
 import hushcount.cli.api.Failure;
 import hushcount.cli.setup.ClusterDirectory;
+import hushcount.formats.Json;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.identity.Role;
 import hushcount.server.tls.Certificates;
 import hushcount.server.tls.OwnersProof;
+import hushcount.server.tls.OwnersProof.Challenge;
+import hushcount.server.tls.OwnersProof.Purpose;
 import hushcount.server.view.Progress;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -139,7 +139,14 @@ record Backup(BackupPlace place, BackupFolder backups, Api api) {
         Directories.deleteTree(draft.path());
         PrivateFiles.createDirectories(draft.path());
         try {
-            mend(draft, contents, new Manifest(Manifest.VERSION, releases, contents.wholeReleasesByDay().get(folder.day()), Map.of()));
+            mend(
+                    draft,
+                    contents,
+                    new Manifest(
+                            Manifest.VERSION,
+                            releases,
+                            contents.wholeReleasesByDay().get(folder.day()),
+                            Map.of()));
             Directories.move(draft.path(), folder.path());
         } finally {
             Directories.deleteTree(draft.path());

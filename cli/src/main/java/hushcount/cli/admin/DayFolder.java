@@ -1,6 +1,5 @@
 package hushcount.cli.admin;
 
-import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import hushcount.cli.api.Failure;
 import hushcount.cli.setup.PrivateFiles;
@@ -15,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 
 /** One day in a folder of backups. */
@@ -30,7 +30,14 @@ record DayFolder(LocalDate day, Path path) {
      * @param wholeReleases if the day was cut back, its fingerprint once its end has returned
      * @param files by name, of the bytes as they came from the cluster, and of their parity
      */
-    record Manifest(int version, String releases, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String wholeReleases, Map<String, Checksum> files) {
+    record Manifest(
+            int version,
+            String releases,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            String wholeReleases,
+
+            Map<String, Checksum> files) {
         static final int VERSION = 1;
 
         boolean vouchesFor(Path file) {

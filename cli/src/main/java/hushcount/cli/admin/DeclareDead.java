@@ -1,6 +1,5 @@
 package hushcount.cli.admin;
 
-import java.util.TreeSet;
 import hushcount.cli.api.Deadline;
 import hushcount.cli.api.Failure;
 import hushcount.cli.setup.ClusterDirectory;
@@ -28,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListSet;
 import javax.net.ssl.SSLContext;
@@ -98,7 +98,9 @@ final class DeclareDead implements AutoCloseable {
                 nodes.keySet().stream().filter(node -> !dead.contains(node)).toList();
         Deadline deadline = Deadline.after(patience);
         for (boolean first = true; ; first = false) {
-            Set<String> alive = new TreeSet<>(ask(dead, PeerMethod.ROSTER, roster.version(), first ? FOR_FIRST_ANSWER : FOR_ANSWER).keySet());
+            Set<String> alive =
+                    new TreeSet<>(ask(dead, PeerMethod.ROSTER, roster.version(), first ? FOR_FIRST_ANSWER : FOR_ANSWER)
+                            .keySet());
             // A node that turns this folder's certificate away runs too.
             dead.stream().filter(rejecting::contains).forEach(alive::add);
             if (!alive.isEmpty()) {

@@ -46,8 +46,8 @@ record LastResorts(Connection connection, Trouble seen) {
         Api api = connection.api(Role.OPERATOR);
         LocalDate day = named != null ? named : today(api);
         Trouble carried = carriedAt(api);
-        AdminRequest order = new AdminRequest.AbandonDay(
-                day, carried.nodes(), carried.kind().isHalt());
+        AdminRequest order =
+                new AdminRequest.AbandonDay(day, carried.nodes(), carried.kind().isHalt());
         JsonNode answer = claimant != null ? claimant.claimFor(order, connection) : api.admin(order);
         System.out.println(day + " is abandoned. Counting resumes at "
                 + answer.required("resumes").asString() + ".");

@@ -6,8 +6,6 @@ import hushcount.cli.admin.WayOut.Name;
 import hushcount.cli.api.Api;
 import hushcount.cli.api.Deadline;
 import hushcount.cli.api.Failure;
-import hushcount.formats.Json;
-import hushcount.server.admin.AdminRequest;
 import hushcount.server.admin.Status;
 import hushcount.server.admin.Trouble;
 import hushcount.server.admin.Trouble.Kind;

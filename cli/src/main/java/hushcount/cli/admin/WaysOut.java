@@ -60,7 +60,8 @@ record WaysOut(
             case UNBEGUN ->
                 restoreSettingsOr(
                         backup,
-                        abandonLostDaysOr(trouble,
+                        abandonLostDaysOr(
+                                trouble,
                                 status,
                                 new WayOut(
                                         Name.BEGIN,
@@ -71,7 +72,9 @@ record WaysOut(
             case COPIED ->
                 restoreSettingsOr(
                         backup,
-                        abandon(trouble, "The folders may be old, and no silent node of the controller has its original."),
+                        abandon(
+                                trouble,
+                                "The folders may be old, and no silent node of the controller has its original."),
                         new WayOut(
                                 Name.DECLARE_MOVED,
                                 "declare-moved",
@@ -177,7 +180,9 @@ record WaysOut(
                         () -> answering(trouble).abandon(day, null)));
         return before(
                         others,
-                        Stream.concat(Stream.of(abandon(trouble, "The lost cluster may have run today, by UTC.")), sparingToday))
+                        Stream.concat(
+                                Stream.of(abandon(trouble, "The lost cluster may have run today, by UTC.")),
+                                sparingToday))
                 .toArray(WayOut[]::new);
     }
 
@@ -214,7 +219,11 @@ record WaysOut(
 
     private WayOut abandon(Trouble trouble, String condition) {
         return new WayOut(
-                Name.ABANDON_DAY, "abandon-day", condition, REST_OF_DAY, () -> answering(trouble).abandon(null, null));
+                Name.ABANDON_DAY,
+                "abandon-day",
+                condition,
+                REST_OF_DAY,
+                () -> answering(trouble).abandon(null, null));
     }
 
     /** One survivor at a time, as the order by hand is. */

@@ -1,11 +1,11 @@
 package hushcount.server.admin;
 
-import com.fasterxml.jackson.annotation.Nulls;
-import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.Nulls;
 import hushcount.server.identity.NodeAddress;
 import hushcount.server.identity.Token;
 import hushcount.server.settings.Settings;
@@ -121,8 +121,18 @@ public sealed interface AdminRequest {
     /** The ids that can never be used again. */
     record ListRemovedNodes() implements AdminRequest {}
 
-    /** @param gone the nodes that were silent when the operator decided. It is refused if one of the shard's is back. None below level 6. */
-    record DeclareLost(int shard, String survivor, @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> gone) implements AdminRequest {
+    /**
+     * Has a ledger shard go on from one copy.
+     *
+     * @param gone the nodes that were silent when the operator decided. It is refused if one of the shard's is back. None below level 6.
+     */
+    record DeclareLost(
+            int shard,
+            String survivor,
+
+            @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_EMPTY)
+            List<String> gone)
+            implements AdminRequest {
         public DeclareLost(int shard, String survivor) {
             this(shard, survivor, List.of());
         }
@@ -153,8 +163,15 @@ public sealed interface AdminRequest {
      * @param gone the silent nodes that held the release up
      * @param halted whether it was a halt
      */
-    record AbandonDay(LocalDate day, @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> gone,
-            @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean halted) implements AdminRequest {
+    record AbandonDay(
+            LocalDate day,
+
+            @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_EMPTY)
+            List<String> gone,
+
+            @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+            boolean halted)
+            implements AdminRequest {
         public AbandonDay(LocalDate day) {
             this(day, List.of(), false);
         }

@@ -1,7 +1,7 @@
 package hushcount.server.admin;
 
-import java.time.Duration;
 import hushcount.server.view.View;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;

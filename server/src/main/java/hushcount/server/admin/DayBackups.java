@@ -1,8 +1,8 @@
 package hushcount.server.admin;
 
-import com.fasterxml.jackson.annotation.Nulls;
-import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import hushcount.server.bucket.Bucket;
 import hushcount.server.identity.NodeAddress;
 import hushcount.server.identity.Token;
@@ -69,7 +69,10 @@ public interface DayBackups {
             List<LocalDate> days,
             Map<LocalDate, Integer> counterShardsByDay,
             Map<LocalDate, String> releasesByDay,
-            @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<LocalDate, String> wholeReleasesByDay,
+
+            @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_EMPTY)
+            Map<LocalDate, String> wholeReleasesByDay,
+
             Map<LocalDate, List<Integer>> givenUpShardsByDay,
             @Nullable String controller,
             @Nullable String catalogue,

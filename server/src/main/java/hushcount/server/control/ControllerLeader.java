@@ -1,6 +1,5 @@
 package hushcount.server.control;
 
-import hushcount.server.control.orders.Fencing;
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
 import hushcount.privacy.DayPlan;
@@ -9,6 +8,7 @@ import hushcount.server.admin.Refusal;
 import hushcount.server.admin.Status;
 import hushcount.server.catalogue.LocalFiles;
 import hushcount.server.control.orders.Administration;
+import hushcount.server.control.orders.Fencing;
 import hushcount.server.control.orders.Maintenance;
 import hushcount.server.control.orders.OrderEnvelope;
 import hushcount.server.control.orders.Protocol.Outcome;

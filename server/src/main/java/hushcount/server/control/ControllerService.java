@@ -157,9 +157,13 @@ public final class ControllerService implements AutoCloseable {
                         Json.write(saltKeeper.answer(Json.read(request, SaltKeeper.Request.class)))));
         peers.registerForAnyCertificate(PeerMethod.STATUS, _ -> status());
         peers.register(PeerMethod.ADMIN, request -> carryOut(Json.read(request, Order.class)));
-        peers.register(PeerMethod.CHALLENGE, _ -> askOwnersDesk(() -> owners.challenge()
-                .orElseThrow(() -> new Refusal(409, "The cluster knows its tokens, so no key stands in for them."))));
-        peers.register(PeerMethod.STAND_IN, request -> askOwnersDesk(() -> owners.standIn(Json.read(request, String.class))));
+        peers.register(
+                PeerMethod.CHALLENGE,
+                _ -> askOwnersDesk(() -> owners.challenge()
+                        .orElseThrow(() ->
+                                new Refusal(409, "The cluster knows its tokens, so no key stands in for them."))));
+        peers.register(
+                PeerMethod.STAND_IN, request -> askOwnersDesk(() -> owners.standIn(Json.read(request, String.class))));
         peers.register(PeerMethod.RESTORE_DAY, request -> restore(Json.read(request, Protocol.Restoration.class)));
         peers.register(PeerMethod.STORE_CATALOGUE, request -> store(Json.read(request, Protocol.NewCatalogue.class)));
         peers.register(PeerMethod.HALT_AS_COPIED, request -> haltAsCopied(Json.read(request, Long.class)));

@@ -1,6 +1,5 @@
 package hushcount.server.control;
 
-import java.util.function.Predicate;
 import hushcount.env.Clock;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.admin.Refusal;
@@ -9,11 +8,11 @@ import hushcount.server.control.release.Calendar;
 import hushcount.server.control.state.ControllerState;
 import hushcount.server.control.witness.FoundingPermit;
 import hushcount.server.identity.Genesis;
-import hushcount.server.tls.OwnersProof;
 import hushcount.server.view.Progress;
 import hushcount.server.view.Progress.Hold;
 import java.security.PublicKey;
 import java.time.Instant;
+import java.util.function.Predicate;
 
 /**
  * Creates the cluster. Without a {@link FoundingPermit} it may be the second one of these folders, so it passes two stages:
@@ -50,7 +49,8 @@ public record Founding(Genesis genesis, FoundingPermit permit, PublicKey authori
             throw new Refusal(409, Progress.UNCLAIMED_REASON + " `hushcount status` says what to do.");
         }
         if (!provesClaim.test(proof)) {
-            throw new Refusal(403, "That key is not this cluster's admin/ca.key, or its proof answers an earlier challenge.");
+            throw new Refusal(
+                    403, "That key is not this cluster's admin/ca.key, or its proof answers an earlier challenge.");
         }
     }
 }

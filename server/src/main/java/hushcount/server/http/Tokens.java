@@ -1,8 +1,5 @@
 package hushcount.server.http;
 
-import java.util.function.Supplier;
-import java.util.concurrent.CompletableFuture;
-import java.security.MessageDigest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import hushcount.env.Environment;
@@ -18,12 +15,14 @@ import hushcount.server.tls.OwnersProof;
 import hushcount.server.view.ClusterView;
 import hushcount.server.view.Progress;
 import hushcount.server.view.View;
-import java.security.PublicKey;
+import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Checks bearer tokens. */
@@ -53,12 +52,7 @@ final class Tokens {
         }
     }
 
-    Tokens(
-            ClusterView views,
-            Releases releases,
-            ControllerClient controller,
-            NodeHealth health,
-            Providers providers) {
+    Tokens(ClusterView views, Releases releases, ControllerClient controller, NodeHealth health, Providers providers) {
         this.providers = providers;
         this.views = views;
         this.health = health;
@@ -139,7 +133,9 @@ final class Tokens {
     /** The challenge needs no token, since it is for an operator whose token is unknown. */
     List<Route> routes() {
         return List.of(Route.get(
-                OwnersProof.CHALLENGE_PATH, null, exchange -> exchange.reply().json(askController(controller::challenge))));
+                OwnersProof.CHALLENGE_PATH,
+                null,
+                exchange -> exchange.reply().json(askController(controller::challenge))));
     }
 
     /** The first tokens of a cluster that may have been created again could be revoked ones. */

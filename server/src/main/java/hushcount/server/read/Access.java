@@ -89,8 +89,6 @@ public final class Access {
         boolean seesAhead = token.role() == Role.OPERATOR
                 || grant.seesAhead() != null
                 || grant.where().containsKey("label");
-        return new Scope(
-                grant.where(),
-                seesAhead ? "" : WatchList.timeOf(releases.embargoMinute()));
+        return new Scope(grant.where(), seesAhead ? "" : WatchList.timeOf(releases.embargoMinute()));
     }
 }

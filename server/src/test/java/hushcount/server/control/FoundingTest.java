@@ -173,7 +173,10 @@ class FoundingTest {
     }
 
     private void order(Founding founding, AdminRequest request) {
-        founding.admit(request, cluster.state.progress(), proof -> OwnersProof.holds(proof, authority.getPublic(), CHALLENGE, OwnersProof.Purpose.CLAIM));
+        founding.admit(
+                request,
+                cluster.state.progress(),
+                proof -> OwnersProof.holds(proof, authority.getPublic(), CHALLENGE, OwnersProof.Purpose.CLAIM));
         cluster.order(request);
     }
 

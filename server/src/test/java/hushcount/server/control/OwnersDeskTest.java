@@ -71,8 +71,8 @@ class OwnersDeskTest {
     void aProofForARehearsalOrAnotherClusterOpensNothing() throws IOException {
         Challenge own = desk.challenge().orElseThrow();
         assertThat(desk.standIn(answer(haltedDesk(), Purpose.STAND_IN))).isZero();
-        assertThat(desk.standIn(
-                        OwnersProof.make(authority.getPrivate(), new Challenge("other", own.nonce()), Purpose.STAND_IN)))
+        assertThat(desk.standIn(OwnersProof.make(
+                        authority.getPrivate(), new Challenge("other", own.nonce()), Purpose.STAND_IN)))
                 .isZero();
         assertThat(desk.standIn("no proof")).isZero();
         assertThat(desk.challenge()).as("strangers use up no nonce").contains(own);

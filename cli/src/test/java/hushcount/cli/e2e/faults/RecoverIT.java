@@ -1,16 +1,16 @@
 package hushcount.cli.e2e.faults;
 
-import hushcount.cli.api.Api;
-import hushcount.formats.Json;
 import static java.time.Duration.ofHours;
 import static java.time.Duration.ofMinutes;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.cli.api.Api;
 import hushcount.cli.e2e.Cli;
 import hushcount.cli.e2e.Drill;
 import hushcount.cli.e2e.Play;
 import hushcount.cli.local.LocalNode;
 import hushcount.fixtures.Lengthy;
+import hushcount.formats.Json;
 import hushcount.server.identity.NodeDirectory;
 import hushcount.server.identity.Role;
 import hushcount.server.tls.Certificates;
@@ -299,7 +299,10 @@ class RecoverIT {
         return OwnersProof.make(
                 Certificates.readKey(folder.resolve("admin/ca.key")),
                 Json.MAPPER.treeToValue(
-                        drill.cluster.api(drill.node("n1"), "none").read(OwnersProof.CHALLENGE_PATH).require(),
+                        drill.cluster
+                                .api(drill.node("n1"), "none")
+                                .read(OwnersProof.CHALLENGE_PATH)
+                                .require(),
                         OwnersProof.Challenge.class),
                 OwnersProof.Purpose.STAND_IN);
     }

@@ -1,6 +1,5 @@
 package hushcount.server.control.link;
 
-import java.util.concurrent.atomic.AtomicLong;
 import hushcount.env.Clock;
 import hushcount.env.Environment;
 import hushcount.env.Urgency;
@@ -36,6 +35,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -94,8 +94,12 @@ public final class ControllerLink implements ClusterView, ControllerClient, Auto
     }
 
     public void start(Supplier<NodeReport> reports) {
-        Reporter reporting =
-                new Reporter(env, rosters, heads, leader, new Reporter.Sources(reports, views::current, witness, this::fencedVersion));
+        Reporter reporting = new Reporter(
+                env,
+                rosters,
+                heads,
+                leader,
+                new Reporter.Sources(reports, views::current, witness, this::fencedVersion));
         reporter = reporting;
         head.start();
         reporting.start();

@@ -1,6 +1,5 @@
 package hushcount.server.control.link;
 
-import java.util.function.LongSupplier;
 import hushcount.env.Environment;
 import hushcount.env.Urgency;
 import hushcount.formats.Json;
@@ -14,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +26,11 @@ final class Reporter implements AutoCloseable {
     private static final Duration HEDGE = Duration.ofMillis(250);
 
     /** What a heartbeat is made of. */
-    record Sources(Supplier<NodeReport> reports, Supplier<@Nullable View> views, Witness witness, LongSupplier fencedVersion) {}
+    record Sources(
+            Supplier<NodeReport> reports,
+            Supplier<@Nullable View> views,
+            Witness witness,
+            LongSupplier fencedVersion) {}
 
     private final Environment env;
     private final RosterKeeper rosters;
@@ -69,8 +73,8 @@ final class Reporter implements AutoCloseable {
         NodeReport report = sources.reports().get();
         long version = seen == null ? 0 : seen.version();
         boolean fenced = seen != null && version <= sources.fencedVersion().getAsLong();
-        byte[] heartbeat = Json.write(
-                new Heartbeat(report, sources.witness().minute(), version, run, ++serial, fenced));
+        byte[] heartbeat =
+                Json.write(new Heartbeat(report, sources.witness().minute(), version, run, ++serial, fenced));
         CompletableFuture<?> sent = heads.inUse()
                 ? heads.call(
                         PeerMethod.CELL_REPORT,

@@ -1,17 +1,17 @@
 package hushcount.server.control.orders;
 
-import java.util.function.Supplier;
-import hushcount.server.admin.Refusal;
-import hushcount.formats.Json;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import hushcount.formats.Json;
 import hushcount.server.admin.AdminRequest;
+import hushcount.server.admin.Refusal;
 import hushcount.server.admin.Ticket;
 import hushcount.server.identity.Token;
 import hushcount.server.peer.PeerMethod;
 import java.time.Instant;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 

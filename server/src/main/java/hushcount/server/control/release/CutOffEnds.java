@@ -1,9 +1,9 @@
 package hushcount.server.control.release;
 
-import hushcount.server.view.Progress;
 import hushcount.formats.Minutes;
 import hushcount.server.control.state.ControllerState;
 import hushcount.server.view.Day;
+import hushcount.server.view.Progress;
 import hushcount.server.view.Publication;
 import hushcount.server.view.Schedule;
 import hushcount.server.view.Topology;

@@ -1,10 +1,10 @@
 package hushcount.server.control.state;
 
-import hushcount.server.view.Schedule;
 import hushcount.server.view.Day;
 import hushcount.server.view.LedgerShard;
 import hushcount.server.view.Progress;
 import hushcount.server.view.Publication;
+import hushcount.server.view.Schedule;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -36,7 +36,9 @@ public final class Invariants {
         Publication was = before.published();
         Publication now = after.published();
         if (now != null && (was == null || now.minute() > was.minute())) {
-            require(now.equals(before.agreed()) || days.cutOffEnds().contains(now), "only what was agreed is published");
+            require(
+                    now.equals(before.agreed()) || days.cutOffEnds().contains(now),
+                    "only what was agreed is published");
             require(!before.halted(), "a halted cluster publishes nothing");
         } else if (now != null && was != null && now.minute() == was.minute()) {
             require(now.equals(was), "a published minute keeps its digests");

@@ -346,9 +346,11 @@ public record Diagnosis(ControllerState state, NodeReports nodeReports) {
 
     private Stream<String> daysInDoubt() {
         return state.view().newestDayInDoubt().stream()
-                .map(
-                        day -> "minutes up to " + Minutes.formatDay(day)
-                                + " may have been lost or erased, and give 503; " + (state.schedule().cutOffEnds().isEmpty() ? "" : "bring back the nodes that had saved them, or ") + "run `hushcount admin restore`, and for what no backup holds `hushcount admin give-up-days`");
+                .map(day -> "minutes up to " + Minutes.formatDay(day) + " may have been lost or erased, and give 503; "
+                        + (state.schedule().cutOffEnds().isEmpty()
+                                ? ""
+                                : "bring back the nodes that had saved them, or ")
+                        + "run `hushcount admin restore`, and for what no backup holds `hushcount admin give-up-days`");
     }
 
     private Stream<String> lostDays() {

@@ -31,20 +31,25 @@ class FencingTest {
     private final Set<String> outOfReach = ConcurrentHashMap.newKeySet();
 
     FencingTest() {
-        cluster.state.topology().roster().nodes().forEach(node -> network.join(node.id()).register(PeerMethod.FENCE, request -> {
-            if (outOfReach.contains(node.id())) {
-                return CompletableFuture.failedFuture(new IOException("timed out"));
-            }
-            fenced.put(node.id(), Json.read(request, Long.class));
-            return CompletableFuture.completedFuture(Protocol.NOTHING);
-        }));
+        cluster.state
+                .topology()
+                .roster()
+                .nodes()
+                .forEach(node -> network.join(node.id()).register(PeerMethod.FENCE, request -> {
+                    if (outOfReach.contains(node.id())) {
+                        return CompletableFuture.failedFuture(new IOException("timed out"));
+                    }
+                    fenced.put(node.id(), Json.read(request, Long.class));
+                    return CompletableFuture.completedFuture(Protocol.NOTHING);
+                }));
         cluster.disproven.addAll(members.subList(0, 2));
         cluster.waitOutARestart();
     }
 
     @Test
     void theShardsNodesAndNoOthersAreFencedAtTheVersionOfTheDecision() {
-        assertThat(rule(new AdminRequest.Drain(members.getFirst())).outcome().status()).isEqualTo(200);
+        assertThat(rule(new AdminRequest.Drain(members.getFirst())).outcome().status())
+                .isEqualTo(200);
         assertThat(fenced).isEmpty();
 
         assertThat(rule(declareLost).outcome().status()).isEqualTo(200);

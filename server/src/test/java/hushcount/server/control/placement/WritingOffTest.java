@@ -38,7 +38,8 @@ class WritingOffTest {
         cluster.waitOutARestart();
         cluster.down.add(members.getFirst());
         pass(5);
-        assertThatThrownBy(() -> give(new AdminRequest.AbandonDay(TODAY))).hasMessageContaining("may still be acknowledging");
+        assertThatThrownBy(() -> give(new AdminRequest.AbandonDay(TODAY)))
+                .hasMessageContaining("may still be acknowledging");
     }
 
     @Test
@@ -71,7 +72,8 @@ class WritingOffTest {
 
     private void assertRefused(int status, AdminRequest order) {
         assertThatThrownBy(() -> give(order))
-                .isInstanceOfSatisfying(Refusal.class, refusal -> assertThat(refusal.status()).isEqualTo(status));
+                .isInstanceOfSatisfying(
+                        Refusal.class, refusal -> assertThat(refusal.status()).isEqualTo(status));
     }
 
     @Test

@@ -1,6 +1,5 @@
 package hushcount.server.control.state;
 
-import hushcount.server.view.RealTime;
 import static hushcount.server.control.PaperCluster.FIRST_MINUTE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -11,6 +10,7 @@ import hushcount.server.control.PaperCluster;
 import hushcount.server.control.release.Agreement.Claim;
 import hushcount.server.control.release.Calendar;
 import hushcount.server.control.release.CutOffEnds;
+import hushcount.server.view.RealTime;
 import hushcount.server.view.View;
 import hushcount.server.view.View.Unreadable;
 import java.time.LocalDate;
