@@ -1,5 +1,6 @@
 package hushcount.server.http;
 
+import hushcount.server.tls.OwnersProof;
 import hushcount.formats.Json;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Calibration;
@@ -169,7 +170,7 @@ final class StagedController extends StagedViews implements ControllerClient {
 
     @Override
     public CompletableFuture<JsonNode> challenge() {
-        return CompletableFuture.failedFuture(new Refusal(409, "The cluster knows its tokens."));
+        return CompletableFuture.completedFuture(Json.MAPPER.valueToTree(new OwnersProof.Challenge("staged", "nonce")));
     }
 
     @Override
