@@ -16,10 +16,7 @@ class LastResortTest {
     @ParameterizedTest(name = "seed {0}")
     @MethodSource("seeds")
     void anOrderActsOnlyWhileItIsNeededAndLosesNoLaterEvent(long seed) {
-        Outcome outcome = Simulation.run(Scenario.lastResort(seed), line -> {
-            if (line.contains("CARRIED") || line.contains("REFUSED"))
-                System.out.println(seed + " " + LastResort.of(seed) + line);
-        });
+        Outcome outcome = Simulation.run(Scenario.lastResort(seed), _ -> {});
         assertThat(outcome.violations())
                 .as("seed %d, %s", seed, LastResort.of(seed))
                 .isEmpty();
