@@ -34,7 +34,7 @@ public final class OwnersProof {
         MATCH
     }
 
-    /** @param cluster its id */
+    /** A random nonce, with the id of the cluster that offers it. */
     public record Challenge(String cluster, String nonce) {
         /** The fixed start keeps whoever chooses the rest from having a certificate signed. */
         private byte[] statement(Purpose purpose) {

@@ -1,6 +1,5 @@
 package hushcount.server.http;
 
-import hushcount.server.tls.OwnersProof;
 import hushcount.formats.Json;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Calibration;
@@ -10,11 +9,11 @@ import hushcount.privacy.Parameters;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.admin.ControllerClient;
 import hushcount.server.admin.NodeRelease;
-import hushcount.server.admin.Refusal;
 import hushcount.server.admin.Status;
 import hushcount.server.admin.Ticket;
 import hushcount.server.identity.NodeAddress;
 import hushcount.server.identity.Token;
+import hushcount.server.tls.OwnersProof;
 import hushcount.server.view.Day;
 import hushcount.server.view.LedgerShard;
 import hushcount.server.view.Level;
