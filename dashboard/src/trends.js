@@ -76,7 +76,7 @@ export function showTrends(figures) {
   };
   const inks = [...byId("profile-totals").children].map(ink);
   /** @param {Row | undefined} row */
-  const isWhole = (row) => !row?.missing_minutes && !row?.delayed;
+  const isWhole = (row) => !row?.missing_minutes && !row?.delayed && !row?.change_incomplete;
   /** @type {(own: Map<number, Row>, end: "value" | "low" | "high", whole: boolean) => (number | null)[]} */
   const column = (own, end, whole) =>
     places.map((place) => {

@@ -17,6 +17,8 @@ interface Row {
   listed_only?: boolean;
   unconfirmed?: boolean;
   delayed?: boolean | null;
+  incomplete?: boolean;
+  change_incomplete?: boolean;
   change_since?: string;
   missing_minutes?: number;
   change?: number | null;
@@ -39,7 +41,7 @@ interface Estimate extends Figure {
   refusedShare: number;
 }
 
-type Quality = "good" | "fair" | "rough" | "at least" | "noise" | "delayed";
+type Quality = "good" | "fair" | "rough" | "at least" | "noise" | "delayed" | "incomplete";
 
 /** What a reader is told of a row. */
 interface Answer {

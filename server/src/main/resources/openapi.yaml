@@ -50,7 +50,7 @@ paths:
                 properties:
                   clock: {type: string, format: date-time}
                   test_clock: {type: boolean}
-                  lateness_seconds: {type: integer}
+                  lateness_seconds: {description: How far behind the clock an event may be just now., type: integer}
                   earliness_seconds: {type: integer}
         default: {$ref: "#/components/responses/Problem"}
   /v1/ingest/bookmarks:
@@ -411,7 +411,7 @@ paths:
           in: path
           required: true
           schema:
-            enum: [clock, add-node, drain, retire-certificates, retire-join-secrets, show-upgrade, finalize-upgrade, begin-maintenance, end-maintenance, show-maintenance, show-trouble, give-up, give-up-days, list-removed-nodes, declare-lost, declare-moved, skip-store-check, take-over-store, claim, begin, abandon-day, create-token, revoke-token, list-tokens, apply-config, show-config, audit-log]
+            enum: [clock, add-node, drain, retire-certificates, retire-join-secrets, show-upgrade, finalize-upgrade, begin-maintenance, end-maintenance, show-maintenance, add-incident, remove-incident, list-incidents, show-trouble, give-up, give-up-days, list-removed-nodes, declare-lost, declare-moved, skip-store-check, take-over-store, claim, begin, abandon-day, create-token, revoke-token, list-tokens, apply-config, show-config, audit-log]
           example: clock
         - $ref: "#/components/parameters/ticket"
       requestBody:
@@ -428,6 +428,7 @@ paths:
                 even_in_use: {description: "retire-join-secrets: also if that cuts running nodes off", type: boolean}
                 proof: {description: "claim: a signature of the challenge by admin/ca.key, which the commands make", type: string}
                 from: {description: "take-over-store: the other_store_writer of the status", type: integer}
+                incident: {description: "add-incident and remove-incident: its firstMinute and lastMinute, counted from 1970, and where, the values of the lost events by field", type: object}
                 shard: {description: declare-lost, type: integer}
                 survivor: {description: declare-lost, type: string}
                 gone: {description: "declare-lost and abandon-day: the nodes that show-trouble named. The order is refused once one is back.", type: array, items: {type: string}}
@@ -692,6 +693,8 @@ components:
         delayed_as_of: {description: The last release whose events delayed takes in. It moves on until the lateness has passed., type: [string, "null"], format: date-time}
         counted_until: {description: "Of the watch list: the last minute whose events are in the row. Null before the watch.", type: [string, "null"], format: date-time}
         watched_minutes: {description: "Of the watch list: how many minutes of the period, or of the day so far, lie in the watch. With 0, nothing was measured.", type: [integer, "null"]}
+        incomplete: {description: "Whether an operator's incident says that the total lacks events. Rows have this and the next once the cluster has an incident.", type: boolean}
+        change_incomplete: {description: The same for the change., type: boolean}
         listed: {type: boolean}
         unconfirmed: {description: "Whether noise alone may have listed this known key, so that rankings leave it out.", type: boolean}
         keys: {description: How many counts a sum or group adds up., type: integer}
@@ -706,13 +709,14 @@ components:
         movement: {description: period_events less earlier_events., type: [integer, "null"]}
         movement_low: {description: "With movement_high, a 95% interval. Null if an estimate is saturated.", type: [integer, "null"]}
         movement_high: {type: [integer, "null"]}
-        moved: {description: "True for those chosen at a false discovery rate of 5%. Null if a period is delayed.", type: [boolean, "null"]}
+        moved: {description: "True for those chosen at a false discovery rate of 5%. Null if a period is delayed or incomplete.", type: [boolean, "null"]}
         period_events: {type: [integer, "null"]}
         earlier_events: {type: [integer, "null"]}
         change_since: {$ref: "#/components/schemas/Time"}
         minute: {$ref: "#/components/schemas/Time"}
         earlier_minute: {$ref: "#/components/schemas/Time"}
         saturated: {description: "One period's estimate could be several times off. Null if a change is.", type: [boolean, "null"]}
+        incomplete: {description: Whether an incident says that either period lacks events., type: boolean}
         delayed: {description: Whether many delayed events moved into either period or out of it., type: [boolean, "null"]}
         delayed_as_of: {description: The last release whose events delayed takes in., type: [string, "null"], format: date-time}
         counted_until: {description: "Of the watch list: the last minute whose events are in the row. Null before the watch.", type: [string, "null"], format: date-time}
@@ -793,6 +797,7 @@ components:
         cap_rule_version: {description: A day keeps the rules that it began with., type: integer}
         estimator_version: {type: integer}
         lateness_seconds: {type: integer}
+        accepts_whole_day: {description: "Present if older events count too while their own UTC day is open.", type: boolean}
         earliness_seconds: {type: integer}
     Budget:
       type: object

@@ -36,6 +36,7 @@ import tools.jackson.databind.JsonNode;
             TokenCommand.class,
             ConfigCommand.class,
             CatalogueCommand.class,
+            IncidentCommand.class,
             MaintenanceCommand.class,
             RecoverCommand.class,
             UpgradeCommand.class

@@ -9,6 +9,7 @@ import com.fasterxml.jackson.annotation.Nulls;
 import hushcount.server.identity.NodeAddress;
 import hushcount.server.identity.Token;
 import hushcount.server.settings.Settings;
+import hushcount.server.view.Incident;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -28,6 +29,9 @@ import java.util.Optional;
     @JsonSubTypes.Type(name = "begin-maintenance", value = AdminRequest.BeginMaintenance.class),
     @JsonSubTypes.Type(name = "end-maintenance", value = AdminRequest.EndMaintenance.class),
     @JsonSubTypes.Type(name = "show-maintenance", value = AdminRequest.ShowMaintenance.class),
+    @JsonSubTypes.Type(name = "add-incident", value = AdminRequest.AddIncident.class),
+    @JsonSubTypes.Type(name = "remove-incident", value = AdminRequest.RemoveIncident.class),
+    @JsonSubTypes.Type(name = "list-incidents", value = AdminRequest.ListIncidents.class),
     @JsonSubTypes.Type(name = "show-trouble", value = AdminRequest.ShowTrouble.class),
     @JsonSubTypes.Type(name = "give-up", value = AdminRequest.GiveUp.class),
     @JsonSubTypes.Type(name = "give-up-days", value = AdminRequest.GiveUpDays.class),
@@ -63,12 +67,15 @@ public sealed interface AdminRequest {
             case RetireJoinSecrets _ -> Optional.of("join secrets");
             case FinalizeUpgrade _ -> Optional.of("upgrade");
             case TakeOverStore _ -> Optional.of("store");
+            case AddIncident(Incident incident) -> Optional.of("incident " + incident.spelt());
+            case RemoveIncident(Incident incident) -> Optional.of("incident " + incident.spelt());
             case BeginMaintenance _, EndMaintenance _ -> Optional.of("maintenance");
             case GiveUpDays _, DeclareLost _, DeclareMoved _, SkipStoreCheck _, Claim _, Begin _, AbandonDay _ ->
                 Optional.of("recovery");
             case SetClock _,
                     ShowUpgrade _,
                     ShowMaintenance _,
+                    ListIncidents _,
                     ShowTrouble _,
                     ListRemovedNodes _,
                     ListTokens _,
@@ -108,6 +115,12 @@ public sealed interface AdminRequest {
     record EndMaintenance(List<String> nodes) implements AdminRequest {}
 
     record ShowMaintenance() implements AdminRequest {}
+
+    record AddIncident(Incident incident) implements AdminRequest {}
+
+    record RemoveIncident(Incident incident) implements AdminRequest {}
+
+    record ListIncidents() implements AdminRequest {}
 
     /** Answered with a {@link Trouble}. */
     record ShowTrouble() implements AdminRequest {}

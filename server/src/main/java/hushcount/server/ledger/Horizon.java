@@ -51,7 +51,8 @@ final class Horizon {
             Schedule schedule = view.schedule();
             NavigableMap<Integer, Long> lateness = new TreeMap<>();
             schedule.days()
-                    .forEach(day -> lateness.put(day.number(), day.lateness().toMillis()));
+                    .forEach(day ->
+                            lateness.put(day.number(), day.lateness().limit().toMillis()));
             if (!lateness.isEmpty()) {
                 lateness.put(
                         lateness.lastKey() + 1,

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.Nulls;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.DayPlan;
 import hushcount.privacy.Rise;
+import hushcount.server.settings.Lateness;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -31,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Day(
         DayPlan plan,
-        Duration lateness,
+        Lateness lateness,
         Duration earliness,
         @JsonSetter(nulls = Nulls.AS_EMPTY) int retentionDays,
         @JsonSetter(nulls = Nulls.AS_EMPTY) int counterShards,
@@ -92,7 +93,7 @@ public record Day(
     /** One whose caps have not risen. */
     public Day(
             DayPlan plan,
-            Duration lateness,
+            Lateness lateness,
             Duration earliness,
             int retentionDays,
             int counterShards,
@@ -121,7 +122,7 @@ public record Day(
     /** One that lets no day expire. */
     public Day(
             DayPlan plan,
-            Duration lateness,
+            Lateness lateness,
             Duration earliness,
             int counterShards,
             boolean closed,
@@ -130,7 +131,7 @@ public record Day(
     }
 
     /** One that also uses every counter shard. */
-    public Day(DayPlan plan, Duration lateness, Duration earliness, boolean closed, @Nullable Publication closing) {
+    public Day(DayPlan plan, Lateness lateness, Duration earliness, boolean closed, @Nullable Publication closing) {
         this(plan, lateness, earliness, 0, closed, closing);
     }
 

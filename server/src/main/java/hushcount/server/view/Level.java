@@ -1,6 +1,8 @@
 package hushcount.server.view;
 
 import hushcount.privacy.RuleVersions;
+import hushcount.server.settings.Lateness;
+import hushcount.server.settings.Settings;
 import hushcount.wire.Program;
 
 /**
@@ -29,6 +31,15 @@ public record Level(int current, int ordered) {
     /** Such a cluster has not yet named its store's writer, nor recorded its former retention. */
     public boolean predatesRelease5() {
         return current < OF_RELEASE_5;
+    }
+
+    /** A newer release's command may name rules that the nodes which may yet go back could not read. */
+    public Settings admitted(Settings given) {
+        return given.atMost(rules()).withLateness(admitted(given.lateness()));
+    }
+
+    public Lateness admitted(Lateness given) {
+        return admitsRelease5() ? Lateness.of(given.limit()) : given;
     }
 
     /** The rules of the days that are planned now. A release with new rules names the old ones here for the old level. */

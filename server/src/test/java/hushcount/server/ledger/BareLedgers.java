@@ -17,6 +17,7 @@ import hushcount.server.ledger.Fixtures.Event;
 import hushcount.server.peer.Peers;
 import hushcount.server.raft.RaftHost;
 import hushcount.server.raft.host.RatisHost;
+import hushcount.server.settings.Lateness;
 import hushcount.server.store.DiskGuard;
 import hushcount.server.store.FileCopier;
 import hushcount.server.store.MemoryNetwork;
@@ -282,6 +283,6 @@ final class BareLedgers extends StagedViews implements AutoCloseable {
 
     private static Day day(int number, Calibration calibration) {
         DayPlan plan = new DayPlan(number, calibration, new DaySecret("%064x".formatted(number)));
-        return new Day(plan, Duration.ofHours(1), Duration.ofMinutes(5), false, null);
+        return new Day(plan, Lateness.of(Duration.ofHours(1)), Duration.ofMinutes(5), false, null);
     }
 }

@@ -25,6 +25,7 @@ import hushcount.server.identity.Token;
 import hushcount.server.peer.AddressBook;
 import hushcount.server.settings.Settings;
 import hushcount.server.tls.OwnersProof;
+import hushcount.server.view.Incident;
 import hushcount.server.view.LedgerShard;
 import hushcount.server.view.LostDays;
 import hushcount.server.view.Placement;
@@ -87,6 +88,9 @@ public record Administration(
                 new Maintenance(state, nodeReports).begin(nodes, length, nowMillis);
             case AdminRequest.EndMaintenance(List<String> nodes) -> new Maintenance(state, nodeReports).end(nodes);
             case AdminRequest.ShowMaintenance() -> unchanged(new Maintenance(state, nodeReports).describe());
+            case AdminRequest.AddIncident(Incident incident) -> new Incidents(state).add(incident);
+            case AdminRequest.RemoveIncident(Incident incident) -> new Incidents(state).remove(incident);
+            case AdminRequest.ListIncidents() -> new Incidents(state).list();
             case AdminRequest.ShowTrouble() -> unchanged(new Triage(state, nodeReports, overdue).examine());
             case AdminRequest.GiveUp(String node) -> giveUp(node);
             case AdminRequest.GiveUpDays() -> giveUpDays();
@@ -502,8 +506,7 @@ public record Administration(
     private Decision applyConfig(Settings given) {
         Settings settings;
         try {
-            // A newer release's command names its own rules, which the nodes that may yet go back could not read.
-            settings = given.atMost(state.topology().roster().level().rules());
+            settings = state.topology().roster().level().admitted(given);
             settings.checkFor(state.progress().testClockMillis() != 0);
         } catch (IllegalArgumentException e) {
             throw new Refusal(400, String.valueOf(e.getMessage()));

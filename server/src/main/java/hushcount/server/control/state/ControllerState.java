@@ -92,7 +92,7 @@ public record ControllerState(
         Schedule schedule = Objects.equals(store, schedule().store())
                 ? schedule()
                 : schedule().withStore(store);
-        Duration lateness = changed.settings().lateness();
+        Duration lateness = changed.settings().lateness().limit();
         if (!schedule.latenessOfUnplannedDays().orElse(lateness).equals(lateness)) {
             schedule = schedule.withLateness(lateness);
         }

@@ -17,6 +17,7 @@ import hushcount.server.control.release.Agreement;
 import hushcount.server.counter.query.CounterReader;
 import hushcount.server.counter.query.KeyCounts;
 import hushcount.server.ledger.ListenerSize;
+import hushcount.server.settings.Lateness;
 import hushcount.server.settings.Settings;
 import hushcount.server.settings.SettingsToml;
 import java.io.IOException;
@@ -197,7 +198,8 @@ class CapPlannerTest {
     void theCapsAreWhatTheNodesConfiguredMemoryHolds(int latenessHours) {
         long listeners = 600_000;
         Duration lateness = Duration.ofHours(latenessHours);
-        cluster.order(new AdminRequest.ApplyConfig(new Settings(Parameters.DEFAULT, lateness, Duration.ZERO, 0)));
+        cluster.order(new AdminRequest.ApplyConfig(
+                new Settings(Parameters.DEFAULT, Lateness.of(lateness), Duration.ZERO, 0)));
         publish(Activity.MINUTE + 1);
         assertThat(afterSeconds(0)).isEmpty();
 
