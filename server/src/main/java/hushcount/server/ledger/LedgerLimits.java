@@ -5,7 +5,7 @@ import hushcount.env.Environment;
 /**
  * The sizes at which a copy's files and its judging do their work.
  *
- * @param quickOpeningBytes a shard with no more listeners than this opens so quickly that its successor is not kept warm
+ * @param quickOpeningBytes slots of less than this open so quickly that the successor of a large shard is not kept warm
  */
 public record LedgerLimits(
         hushcount.server.ledger.files.Limits files,
@@ -40,9 +40,9 @@ public record LedgerLimits(
                 Math.min(processors * QUICK_BYTES_A_PROCESSOR, MOST_QUICK_BYTES));
     }
 
-    /** Whether a successor should spend processor time on following the log with open slots. One that is warm stays so for longer. */
-    boolean isWorthWarming(long neededBytes, boolean isWarm) {
-        return neededBytes >= (isWarm ? quickOpeningBytes / 2 : quickOpeningBytes);
+    /** The limit is lower for a successor that is warm already, so that it does not cool down whenever a checkpoint shrinks a slot. */
+    boolean opensQuickly(long neededBytes, boolean isWarm) {
+        return neededBytes < (isWarm ? quickOpeningBytes / 2 : quickOpeningBytes);
     }
 
     static boolean isLarge(Environment machine) {
