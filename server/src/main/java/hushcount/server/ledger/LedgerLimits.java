@@ -26,7 +26,8 @@ public record LedgerLimits(
     /** With these, a few hundred events fill entries, write runs, make checkpoints and halve slots. */
     public static final LedgerLimits TINY = new LedgerLimits(
             new hushcount.server.ledger.files.Limits(1 << 10, 1 << 10, 6 << 10, 4),
-            new hushcount.server.ledger.protocol.Limits(1 << 10, 2 << 10, 4, 1 << 10), 0);
+            new hushcount.server.ledger.protocol.Limits(1 << 10, 2 << 10, 4, 1 << 10),
+            0);
 
     public static LedgerLimits of(Environment machine) {
         return isLarge(machine) ? large(machine.processors()) : DEFAULT;

@@ -1,6 +1,5 @@
 package hushcount.server.ledger.protocol;
 
-import hushcount.server.ledger.slot.EffectReader;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.Delays;
 import hushcount.privacy.KeyCodec;
@@ -9,6 +8,7 @@ import hushcount.privacy.Prices;
 import hushcount.privacy.Tallies;
 import hushcount.privacy.admission.SampleAudit;
 import hushcount.server.ledger.slot.EffectLayout;
+import hushcount.server.ledger.slot.EffectReader;
 import hushcount.server.ledger.slot.FieldHasher;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;

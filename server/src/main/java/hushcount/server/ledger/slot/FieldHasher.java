@@ -85,7 +85,8 @@ public final class FieldHasher {
     /** Of fewer than eight bytes. Where it can, it reads the word that ends with them, since a loop's end is hard to predict. */
     private static long bigEndian(byte[] key, int from, int to) {
         if (to >= Long.BYTES) {
-            return Long.reverseBytes(LittleEndian.getLong(key, to - Long.BYTES)) & ((1L << ((to - from) * Byte.SIZE)) - 1);
+            return Long.reverseBytes(LittleEndian.getLong(key, to - Long.BYTES))
+                    & ((1L << ((to - from) * Byte.SIZE)) - 1);
         }
         long value = 0;
         for (int at = from; at < to; at++) {
