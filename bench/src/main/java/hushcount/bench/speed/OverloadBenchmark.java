@@ -1,8 +1,8 @@
 package hushcount.bench.speed;
 
 import hushcount.bench.Figures;
-import hushcount.cli.generate.Amounts;
 import hushcount.cli.api.Failure;
+import hushcount.cli.generate.Amounts;
 import hushcount.cli.local.LocalCluster;
 import hushcount.cli.local.LocalNode;
 import hushcount.client.HushcountClient;
@@ -28,8 +28,9 @@ import picocli.CommandLine.Option;
 /** Goodput counts an event once its whole batch has verdicts, as an application does. One stuck shard thus brings it to nothing. */
 @Command(
         name = "overload",
-        description = "The goodput of local nodes at several offered rates, each on a fresh cluster. It fails if a count is"
-                + " wrong. Takes about 2 minutes for each rate.")
+        description =
+                "The goodput of local nodes at several offered rates, each on a fresh cluster. It fails if a count is"
+                        + " wrong. Takes about 2 minutes for each rate.")
 public final class OverloadBenchmark implements Callable<Integer> {
     private static final Duration WARM_UP = Duration.ofSeconds(30);
     private static final Duration STRETCH = Duration.ofSeconds(10);
@@ -42,7 +43,8 @@ public final class OverloadBenchmark implements Callable<Integer> {
             split = ",",
             converter = Amounts.Quantity.class,
             defaultValue = "400k,600k,1.2M,2.4M",
-            description = "Events a second. The first should be about the peak, and the nodes warm up at a third of it.")
+            description =
+                    "Events a second. The first should be about the peak, and the nodes warm up at a third of it.")
     private List<Double> rates = List.of();
 
     @Option(
@@ -117,7 +119,9 @@ public final class OverloadBenchmark implements Callable<Integer> {
         double drainSeconds = driver.age().minus(end).toMillis() / 1e3;
         return new Figures()
                 .put("offered_per_s", workload.eventsPerSecond())
-                .put("goodput_per_s", goodputs.stream().mapToLong(Long::longValue).sum() / goodputs.size())
+                .put(
+                        "goodput_per_s",
+                        goodputs.stream().mapToLong(Long::longValue).sum() / goodputs.size())
                 .put("worst_10s_per_s", Collections.min(goodputs))
                 .put("drain_s", drainSeconds)
                 .put("lags_s", lags.seconds())

@@ -112,8 +112,18 @@ class OverloadTest {
 
     @Test
     void aLeaderThatIsSlowWithLittleToDoCallsForAnotherAtOnce() {
-        run(5, 2, 0.5);
-        run(1.3, 0, 0.5);
+        run(5, 2, 0.1);
+        var _ = proposer.submit(BATCHES.getFirst());
+        run(1.3, 0, 0);
+
+        assertThat(proposer.needsRelief()).isTrue();
+    }
+
+    @Test
+    void oneThatStopsUnderOverloadDoesNotWaitForTheOverloadToLast() {
+        run(5, 2, 1);
+        run(2, 2, 12);
+        run(2.5, 0, 12);
 
         assertThat(proposer.needsRelief()).isTrue();
     }
