@@ -195,6 +195,25 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Rows"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/ratio:
+    get:
+      summary: One key's estimate over another's, with an interval that allows for the caps (role analyst)
+      parameters:
+        - $ref: "#/components/parameters/minute"
+        - $ref: "#/components/parameters/zone"
+        - $ref: "#/components/parameters/since"
+        - $ref: "#/components/parameters/fields"
+        - {name: over.region, in: query, description: "The denominator's value of this field. Any field may follow over., and one must.", schema: {type: string}, example: SE}
+        - $ref: "#/components/parameters/format"
+      responses:
+        "200":
+          description: The ratio, or why it is withheld.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Ratio"}}
+            application/x-ndjson: {schema: {$ref: "#/components/schemas/Ratio"}}
+            text/csv: {}
+            application/vnd.apache.parquet: {}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/series:
     get:
       summary: One key's rows through time (role analyst)
@@ -701,6 +720,20 @@ components:
         listed_only: {description: "Of a ranked group: whether it adds up only its listed keys, and so may be too low.", type: boolean}
     GroupBy: {description: "Key fields, the catalogue's columns, or labels that each key carries. The rows are then the groups.", type: array, maxItems: 8, items: {type: string}}
     Keys: {type: array, maxItems: 250000, items: {type: object, additionalProperties: {$ref: "#/components/schemas/Text"}}}
+    Ratio:
+      type: object
+      required: [minute, ratio, ratio_low, ratio_high, numerator, denominator, delayed, incomplete]
+      additionalProperties: false
+      properties:
+        minute: {$ref: "#/components/schemas/Time"}
+        ratio: {type: [number, "null"]}
+        ratio_low: {type: [number, "null"]}
+        ratio_high: {type: [number, "null"]}
+        numerator: {type: [integer, "null"], description: Its estimate of raw events.}
+        denominator: {type: [integer, "null"]}
+        withheld: {type: string, description: "Why there is no ratio, if there is none."}
+        delayed: {type: boolean, description: Whether either figure has this mark.}
+        incomplete: {type: boolean}
     Mover:
       description: A key's fields or a group's labels, and its events in two periods. They are estimates if both periods have them.
       type: object

@@ -14,6 +14,7 @@ public final class FigureColumns {
     private static final List<Column> COUNT = countColumns("count", "");
     private static final List<Column> ESTIMATE = estimateColumns("");
     private static final List<Column> CHANGE = countColumns("change", "change_");
+    private static final Column CHANGE_LOW = new Column("change_low", Column.Type.INTEGER);
     private static final List<Column> CHANGE_ESTIMATE = estimateColumns("change_");
     private static final List<Column> COVERAGE =
             List.of(new Column("change_since", Column.Type.MINUTE), new Column("missing_minutes", Column.Type.INTEGER));
@@ -86,6 +87,11 @@ public final class FigureColumns {
 
     void putWatch(@Nullable Object[] cells, int first, WatchCoverage watch) {
         watch.put(cells, first + columns.indexOf(WatchCoverage.COLUMNS.getFirst()));
+        int low = first + columns.indexOf(CHANGE_LOW);
+        if (changes && watch.mayCountTwice() && cells[low] instanceof Long ofSum) {
+            // At worst, every listener is in both days' counts.
+            cells[low] = Math.min(ofSum, Math.ceilDiv(ofSum, 2));
+        }
     }
 
     void putIncomplete(@Nullable Object[] cells, int first, boolean total, boolean change) {
