@@ -115,7 +115,8 @@ public record Answer(
         long high = row.required(ends + "high").asLong();
         Watch watch = Watch.of(row);
         if (watch != null && watch.crossesMidnight()) {
-            // At worst, every listener is in both days' counts. Only rows of days from 6.0.0 on allow for that themselves.
+            // At worst, every listener is in both days' counts. Only rows of days from 6.0.0 on allow for that
+            // themselves.
             low = Math.min(low, Math.ceilDiv(2 * figure.asLong() - high, 2));
         }
         // The mark is about one key's total today. A longer period has its own interval to go by.

@@ -89,8 +89,8 @@ class SkipRatesTest {
 
         @Override
         public Reader reader() {
-            return (_, diary) -> List.of(0, 1, 0, 0, 1, 0, 1)
-                    .forEach(type -> diary.add(LAST, GeneratedPopulation.key(type, 0), 0));
+            return (_, diary) ->
+                    List.of(0, 1, 0, 0, 1, 0, 1).forEach(type -> diary.add(LAST, GeneratedPopulation.key(type, 0), 0));
         }
     }
 
@@ -112,7 +112,8 @@ class SkipRatesTest {
                 Estimate estimate = releases.total(key, LAST);
                 long count = releases.counts()[LAST];
                 if (!estimate.saturated()) {
-                    var term = new Ratio.Term(estimate.value(), estimate.low(Interval.ofRow(count, 0)), estimate.high());
+                    var term =
+                            new Ratio.Term(estimate.value(), estimate.low(Interval.ofRow(count, 0)), estimate.high());
                     figures.put(GeneratedPopulation.trackOf(key.key()), new Figure(key.total(), term));
                 }
             }

@@ -18,7 +18,8 @@ class FifthEstimatorTest {
     @Test
     void aKeyOfATinyRegionIsStillShown() {
         Calibration day = Calibration.of(FIFTH);
-        SimulatedDay region = new SimulatedDay(day, 3000, 300, 300).asRegionBeside(new SimulatedDay(day, 92, 2e6, 1000));
+        SimulatedDay region =
+                new SimulatedDay(day, 3000, 300, 300).asRegionBeside(new SimulatedDay(day, 92, 2e6, 1000));
 
         assertThat(shown(region.playedOnly(0, 24, 0.002, 1439).estimate())).isEqualTo(List.of(239L, -165L, 1315L));
     }
@@ -28,7 +29,8 @@ class FifthEstimatorTest {
         Calibration day = Calibration.of(FIFTH.withCaps(Caps.DEFAULT.fixed()));
         SimulatedDay burst = SimulatedDay.ofAlikeListeners(Hours.between(704, 736), day, 8640, 1e6, 0);
 
-        assertThat(shown(burst.playedInMinutes(732, 736, 0.003).at(1439).estimate())).isEqualTo(List.of(298L, -158L, 1385L));
+        assertThat(shown(burst.playedInMinutes(732, 736, 0.003).at(1439).estimate()))
+                .isEqualTo(List.of(298L, -158L, 1385L));
     }
 
     private static List<Long> shown(Estimate estimate) {

@@ -147,14 +147,16 @@ final class ReadEndpoints {
         String since = query.option("since");
         Map<String, String> over = query.prefixed("over.");
         if (over.isEmpty()) {
-            throw new Refusal(400, "A ratio needs the fields in which its denominator differs, such as over.type=play.");
+            throw new Refusal(
+                    400, "A ratio needs the fields in which its denominator differs, such as over.type=play.");
         }
         Map<String, String> other = new LinkedHashMap<>(query.fields());
         other.putAll(over);
         Release asked = minute != null ? releases.at(minute) : releases.latest();
         Set<String> fields = fieldsOf(query, asked);
         Release release = named(
-                exchange, minute != null ? asked : new NewestRelease(exchange.reply(), asked, fields).since(since, times));
+                exchange,
+                minute != null ? asked : new NewestRelease(exchange.reply(), asked, fields).since(since, times));
         Period period = periodOf(fields, times.since(since, release));
         LookUps lookUps = lookUps(exchange, List.of(new Stop(release, period)));
         sendOne(

@@ -18,7 +18,14 @@ import hushcount.privacy.estimate.TimingBias;
  * @param mostLost the most events that the caps can have refused of the whole group
  * @param unbounded too few events were counted, or followed, to bound any key from above
  */
-record Doubts(double lowest, double highest, double ceiling, double farthest, double mostLost, RepeatLosses repeats, boolean unbounded) {
+record Doubts(
+        double lowest,
+        double highest,
+        double ceiling,
+        double farthest,
+        double mostLost,
+        RepeatLosses repeats,
+        boolean unbounded) {
     /** The least standard deviation, between a group's keys, of the logarithm of their ratios. */
     private static final double TASTE_SPREAD = 0.15;
 

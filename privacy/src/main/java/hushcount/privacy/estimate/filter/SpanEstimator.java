@@ -262,7 +262,8 @@ final class SpanEstimator implements Estimator {
                         timing.ratio(), timing.down(), timing.up() + part * profile.riseWithin(hidden + 1));
             }
             Bursts.Doubt burst = bursts.about(events, profile.perEvent((double) (now - before)));
-            return open.around(raw, unfiltered, timing, burst, profile.latestDoubt(), before, now).withUnseen(unseenEvents);
+            return open.around(raw, unfiltered, timing, burst, profile.latestDoubt(), before, now)
+                    .withUnseen(unseenEvents);
         }
 
         /** A key is taken to have been played like its group until its first value that is shown. */
