@@ -46,6 +46,9 @@ enum Alteration {
     /** A double holds every integer of so many digits. */
     private static final int MOST_EXACT_DIGITS = 15;
 
+    /** Of 64 bits, with a fraction and separators in ASCII. */
+    private static final int MOST_BYTES_OF_NUMBER = 30;
+
     private static final Pattern EXACT_INTEGER = Pattern.compile("-?[0-9]{1," + MOST_EXACT_DIGITS + "}");
 
     private final Pattern form;
@@ -77,21 +80,28 @@ enum Alteration {
 
     /** Spares nearly every value the making of a string. */
     private static boolean mayBeAny(byte[] bytes, int length) {
-        int at = bytes[0] == '-' ? 1 : 0;
-        int start = at;
-        while (at < length && bytes[at] >= '0' && bytes[at] <= '9') {
-            at++;
-        }
-        if (at > start) {
-            byte last = bytes[length - 1];
-            return at < length && last >= '0' && last <= '9' && (bytes[at] < 0 || ".,' ".indexOf(bytes[at]) >= 0);
-        }
         return switch (bytes[0]) {
             case '\'', '\t', '=' -> true;
             case 'b' -> bytes[1] == '\'';
             case 'O' -> bytes[length - 1] == ')';
-            default -> false;
+            // The length spares UUIDs and hashes, whose digits and letters a processor cannot predict.
+            default -> (length <= MOST_BYTES_OF_NUMBER || bytes[length - 4] < 0) && isBrokenNumber(bytes, length);
         };
+    }
+
+    /** Whether it starts and ends with digits, and a separator follows the first ones. */
+    private static boolean isBrokenNumber(byte[] bytes, int length) {
+        int start = bytes[0] == '-' ? 1 : 0;
+        int at = start;
+        while (at < length && bytes[at] >= '0' && bytes[at] <= '9') {
+            at++;
+        }
+        byte last = bytes[length - 1];
+        return at > start
+                && at < length
+                && last >= '0'
+                && last <= '9'
+                && (bytes[at] < 0 || ".,' ".indexOf(bytes[at]) >= 0);
     }
 
     /** Whether so few real ids have this form that CSV refuses it. The others get a warning. */

@@ -6,6 +6,7 @@ import hushcount.formats.input.BadInputException;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,6 +14,8 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import org.apache.parquet.ParquetReadOptions;
 import org.apache.parquet.column.page.PageReadStore;
 import org.apache.parquet.conf.PlainParquetConfiguration;
@@ -33,7 +36,7 @@ import tools.jackson.core.json.JsonFactory;
  */
 public final class ParquetLines extends InputStream {
     private static final byte[] MAGIC = "PAR1".getBytes(US_ASCII);
-    private static final int BATCH_BYTES = 1 << 15;
+    private static final int BATCH_BYTES = 1 << 18;
     private static final JsonFactory FACTORY =
             JsonFactory.builder().rootValueSeparator((String) null).build();
 
@@ -43,6 +46,9 @@ public final class ParquetLines extends InputStream {
     private final JsonGenerator json = FACTORY.createGenerator(ObjectWriteContext.empty(), lines);
     private final RowJson rowJson;
     private ByteBuffer batch = ByteBuffer.allocate(0);
+    /** Decoding costs more than parsing the lines, so the next batch is made on another thread meanwhile. */
+    private @Nullable CompletableFuture<ByteBuffer> upcoming;
+
     private @Nullable RecordReader<?> group;
     private long leftInGroup;
     private long rowsRead;
@@ -126,14 +132,28 @@ public final class ParquetLines extends InputStream {
 
     private boolean hasMore() throws IOException {
         if (!batch.hasRemaining()) {
+            upcoming = upcoming == null ? startBatch() : upcoming;
             try {
-                batch = nextBatch();
-            } catch (IOException | RuntimeException e) {
+                batch = upcoming.join();
+            } catch (CompletionException e) {
                 throw new BadInputException(
                         "the Parquet file cannot be read after row " + rowsRead + ": " + causeOf(e));
             }
+            upcoming = batch.hasRemaining() ? startBatch() : upcoming;
         }
         return batch.hasRemaining();
+    }
+
+    private CompletableFuture<ByteBuffer> startBatch() {
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    try {
+                        return nextBatch();
+                    } catch (IOException e) {
+                        throw new UncheckedIOException(e);
+                    }
+                },
+                Thread::startVirtualThread);
     }
 
     /** Whole lines of one row group, so that a fault in the next costs none of them. */
@@ -170,6 +190,9 @@ public final class ParquetLines extends InputStream {
 
     @Override
     public void close() throws IOException {
+        if (upcoming != null) {
+            var _ = upcoming.exceptionally(_ -> batch).join();
+        }
         file.close();
     }
 }
