@@ -45,6 +45,8 @@ export function answerOf(row, column) {
   ];
   return {
     value,
+    low: unbounded ? Math.max(0, low) : low,
+    high: unbounded ? undefined : high,
     interval: unbounded ? `${formatNumber(Math.max(0, low))} or more` : `${formatNumber(low)} to ${formatNumber(high)}`,
     quality: grades.find(([fits]) => fits)?.[1] ?? "rough",
   };

@@ -46,6 +46,9 @@ type Quality = "good" | "fair" | "rough" | "at least" | "noise" | "delayed" | "i
 /** What a reader is told of a row. */
 interface Answer {
   value: number;
+  low: number;
+  /** None if the interval has no upper end. */
+  high: number | undefined;
   interval: string;
   quality: Quality;
 }
@@ -75,6 +78,16 @@ interface Catalogue {
   stored: string | null;
   /** The token's scope, if it has one. */
   where?: Record<string, string[]>;
+}
+
+/** An artist, album or label of the catalogue. */
+interface Name {
+  column: string;
+  name: string;
+  /** Only where another has the same name. */
+  id: string | null;
+  artists: string[];
+  labels: string[];
 }
 
 /** All that a page's numbers depend on, but for its token, which never changes. Minutes count from the epoch. */

@@ -351,6 +351,36 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Catalogue"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/catalogue/names:
+    get:
+      summary: Find the catalogue's artists, albums and labels, listed or not (role analyst)
+      parameters:
+        - {name: search, in: query, description: "Words of a name, or of an album's name and artist, in any case. Give this or name.", schema: {type: string}, example: tide}
+        - {name: name, in: query, description: An exact name., schema: {type: string}}
+        - {name: id, in: query, description: Chooses among those that have the name., schema: {type: string}}
+        - {name: columns, in: query, description: "Any of artist, album and label, apart by commas. By default all.", schema: {type: string}}
+        - {name: n, in: query, schema: {type: integer, minimum: 1, maximum: 100, default: 20}}
+      responses:
+        "200":
+          description: The best matches first
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [names]
+                properties:
+                  names:
+                    type: array
+                    items:
+                      type: object
+                      required: [column, name, id, artists, labels]
+                      properties:
+                        column: {enum: [artist, album, label]}
+                        name: {type: string}
+                        id: {description: Null unless another has the same name., type: [string, "null"]}
+                        artists: {description: Up to four of an album's., type: array, items: {type: string}}
+                        labels: {description: Up to four of an artist's or an album's., type: array, items: {type: string}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/catalogue/remove:
     post:
       summary: Remove the catalogue (role operator)

@@ -9,6 +9,7 @@ import hushcount.server.catalogue.CatalogueInput;
 import hushcount.server.catalogue.CatalogueStore;
 import hushcount.server.catalogue.CatalogueWriter;
 import hushcount.server.read.Access;
+import hushcount.server.read.Names;
 import hushcount.server.read.release.Releases;
 import hushcount.server.view.Day;
 import hushcount.server.view.StoredCatalogue;
@@ -24,13 +25,15 @@ import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Stores, describes and removes the catalogue. */
+/** Stores, describes, searches and removes the catalogue. */
 record CatalogueEndpoints(Releases releases, Access access, CatalogueStore store, TicketDesk tickets) {
     private static final int MOST_BODY_MEBIBYTES = 16 << 10;
+    private static final int USUAL_NAMES = 20;
 
     List<Route> routes() {
         return List.of(
                 Route.get("/v1/catalogue", RequestClass.READ, this::describe),
+                Route.get("/v1/catalogue/names", RequestClass.READ, this::findNames),
                 Route.post(
                         "/v1/catalogue",
                         RequestClass.OPERATE,
@@ -43,6 +46,19 @@ record CatalogueEndpoints(Releases releases, Access access, CatalogueStore store
 
     private void describe(Exchange exchange) {
         exchange.reply().json(description(exchange));
+    }
+
+    private void findNames(Exchange exchange) {
+        Query query = new Query(exchange, Set.of());
+        Names names = access.names(exchange.token(), query.names("columns"), query.integer("n", USUAL_NAMES), new ReadRoom(exchange));
+        String search = Objects.requireNonNullElse(query.option("search"), "");
+        String name = Objects.requireNonNullElse(query.option("name"), "");
+        String id = name.isEmpty() ? null : query.option("id");
+        query.requireNoMore();
+        if (search.isBlank() == name.isEmpty()) {
+            throw new Refusal(400, "Give either search or name.");
+        }
+        exchange.reply().json(Map.of("names", name.isEmpty() ? names.matching(search) : names.called(name, id)));
     }
 
     private Map<String, @Nullable Object> description(Exchange exchange) {

@@ -17,6 +17,7 @@ import hushcount.server.read.release.Stop;
 import hushcount.server.store.LruCache;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The one way from a request to the counts and the catalogue. Endpoints hold neither, and get them from here only as a token may see
@@ -45,6 +46,10 @@ public final class Access {
 
     public Catalogue catalogue(Token token) {
         return catalogues.current().within(scopeOf(token));
+    }
+
+    public Names names(Token token, @Nullable List<String> columns, int most, Room room) {
+        return new Names(catalogue(token), columns, most, room);
     }
 
     /** Reads keys by name, at these stops and no others. */
