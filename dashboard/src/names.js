@@ -24,7 +24,7 @@ export async function namesakesOf({ minute }, column, { name, id }) {
  */
 export async function searchNames(columns, search) {
   const url = urlOf("catalogue/names", { columns: columns.join(","), search, n: MOST_FOUND });
-  return (await (await request(url, { signal: AbortSignal.timeout(SEARCH_MILLIS) })).json()).names;
+  return (await (await request(url, {}, SEARCH_MILLIS)).json()).names;
 }
 
 /** @param {string[]} names */

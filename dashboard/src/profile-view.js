@@ -167,9 +167,14 @@ function firstPlaysOf(subject) {
   return el(
     "section",
     { id: "first-plays", className: "card" },
-    el("h3", {}, "First plays", el("span", {}, `worldwide, ${spanOfWatch(releasedAt, row)}`)),
-    el("p", {}, el("b", {}, formatNumber(answer.value)), ` ${answer.interval} `, qualityOf(answer)),
-    el("p", { className: "muted" }, "Each listener counts once for each track."),
+    el("h3", {}, "First plays"),
+    el("p", {}, el("b", {}, formatNumber(answer.value))),
+    el("p", { className: "muted" }, `${answer.interval} `, qualityOf(answer)),
+    el(
+      "p",
+      { className: "muted" },
+      `Worldwide, ${spanOfWatch(releasedAt, row)}. A listener counts once for each track.`,
+    ),
   );
 }
 

@@ -66,7 +66,7 @@ test("shows the watch list, and a release's first plays on its page", async () =
   const page = await open({ day: "2026-03-06" });
   await shows(page, "#watch-list li:only-child", /w1.*30from 05:00 through 07:07 UTC/);
   await page.locator("#watch-list a").click();
-  await shows(page, "#first-plays", /from 05:00 through 07:07 UTC30 /);
+  await shows(page, "#first-plays", /plays3030 to 30.*from 05:00 through 07:07 UTC/);
 });
 
 test("opens with the rollup of a subject whose tracks are too many to add up", async () => {
