@@ -50,7 +50,8 @@ record CatalogueEndpoints(Releases releases, Access access, CatalogueStore store
 
     private void findNames(Exchange exchange) {
         Query query = new Query(exchange, Set.of());
-        Names names = access.names(exchange.token(), query.names("columns"), query.integer("n", USUAL_NAMES), new ReadRoom(exchange));
+        Names names = access.names(
+                exchange.token(), query.names("columns"), query.integer("n", USUAL_NAMES), new ReadRoom(exchange));
         String search = Objects.requireNonNullElse(query.option("search"), "");
         String name = Objects.requireNonNullElse(query.option("name"), "");
         String id = name.isEmpty() ? null : query.option("id");

@@ -27,6 +27,8 @@ public final class Names {
     private static final int BYTES_PER_NAMESAKE = 1024;
 
     /**
+     * One artist, album or label.
+     *
      * @param id null unless another has the same name
      * @param artists the first few of an album's
      * @param labels the first few of an artist's or an album's
@@ -100,10 +102,12 @@ public final class Names {
         });
         Map<List<String>, List<Name>> byName = new HashMap<>();
         return best.stream()
-                .flatMap(match -> byName
-                        .computeIfAbsent(List.of(match.column, match.name), _ -> namesakes(match.column, match.name))
-                        .stream()
-                        .filter(one -> one.id == null || one.id.equals(match.id)))
+                .flatMap(match ->
+                        byName
+                                .computeIfAbsent(
+                                        List.of(match.column, match.name), _ -> namesakes(match.column, match.name))
+                                .stream()
+                                .filter(one -> one.id == null || one.id.equals(match.id)))
                 .distinct()
                 .toList();
     }

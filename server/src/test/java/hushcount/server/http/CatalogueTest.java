@@ -71,19 +71,29 @@ class CatalogueTest extends WithStagedNode {
                 """);
 
         assertThat(names("search=ADA"))
-                .containsExactly("Adá|null|[]", "Adaline|null|[]", "Noon|null|[\"Adá\"]", "Greatest Hits|\"g1\"|[\"Adaline\",\"Bo\"]");
+                .containsExactly(
+                        "Adá|null|[]",
+                        "Adaline|null|[]",
+                        "Noon|null|[\"Adá\"]",
+                        "Greatest Hits|\"g1\"|[\"Adaline\",\"Bo\"]");
         assertThat(names("search=ada&n=1")).containsExactly("Adá|null|[]");
         assertThat(names("search=t&columns=label")).containsExactly("Attic|null|[]");
         assertThat(names("name=Greatest+Hits")).hasSize(2);
         assertThat(names("name=Greatest+Hits&id=g2")).containsExactly("Greatest Hits|\"g2\"|[\"Bo\"]");
         assertThat(names("name=greatest+hits")).isEmpty();
-        for (String wrong : List.of("", "search=a&name=a", "search=a&n=101", "search=a&columns=title", "search=a&id=1")) {
-            assertThat(node.get("/v1/catalogue/names?" + wrong).status()).as(wrong).isEqualTo(400);
+        for (String wrong :
+                List.of("", "search=a&name=a", "search=a&n=101", "search=a&columns=title", "search=a&id=1")) {
+            assertThat(node.get("/v1/catalogue/names?" + wrong).status())
+                    .as(wrong)
+                    .isEqualTo(400);
         }
     }
 
     private List<String> names(String query) throws Exception {
-        return node.get("/v1/catalogue/names?" + query).json().required("names").valueStream()
+        return node.get("/v1/catalogue/names?" + query)
+                .json()
+                .required("names")
+                .valueStream()
                 .map(one -> one.required("name").asString() + "|" + one.required("id") + "|" + one.required("artists"))
                 .toList();
     }

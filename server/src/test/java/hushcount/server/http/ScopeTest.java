@@ -77,7 +77,9 @@ class ScopeTest extends WithStagedNode {
                             "{'keys':[{'track':'own'},%s]}")),
             Map.entry("POST /v1/series", each(inJson(KEYS), "{'per':'1d','keys':[%s]}")),
             Map.entry("POST /v1/movers", each(inJson(KEYS), "{'since':'1h','keys':[%s]}")),
-            Map.entry("GET /v1/catalogue/names", List.of("search=a", "search=e&n=3", "name=Bo", "name=Cy", "name=Secret+Album")),
+            Map.entry(
+                    "GET /v1/catalogue/names",
+                    List.of("search=a", "search=e&n=3", "name=Bo", "name=Cy", "name=Secret+Album")),
             Map.entry("GET /v1/catalogue", List.of("")));
 
     private static final Set<String> WITHOUT_KEYS =
