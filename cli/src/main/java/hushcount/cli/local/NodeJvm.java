@@ -17,6 +17,9 @@ final class NodeJvm {
     private static final long LEAST_HEAP_MIB = 768;
     private static final long MOST_HEAP_MIB = 4096;
 
+    /** What {@code bin/hushcount node} gives a large heap, unless the user has sized that. */
+    private static final String LARGE_YOUNG_GENERATION = "-XX:NewSize=1280m";
+
     private NodeJvm() {}
 
     static List<String> command(Path nodeDirectory, int nodesOnMachine, List<String> javaOptions) {
@@ -26,12 +29,15 @@ final class NodeJvm {
         command.add("@" + Path.of(root, "bin", "node.options").toAbsolutePath());
         long share = memoryShareBytes(nodesOnMachine);
         command.add("-D" + Environment.MEMORY_PROPERTY + "=" + share);
-        command.add("-Xmx" + Math.clamp(share / MIB / 4, LEAST_HEAP_MIB, MOST_HEAP_MIB) + "m");
+        long heapMib = Math.clamp(share / MIB / 4, LEAST_HEAP_MIB, MOST_HEAP_MIB);
+        command.add("-Xmx" + heapMib + "m");
+        String extra = System.getenv().getOrDefault("HUSHCOUNT_JAVA_OPTS", "");
+        if (heapMib == MOST_HEAP_MIB && javaOptions.isEmpty() && !extra.contains("-Xm")) {
+            command.add(LARGE_YOUNG_GENERATION);
+        }
         // Nodes that share a machine take memory only as they need it. A small -Xms would shrink the young generation.
         command.addAll(List.of("-Xms0", "-XX:InitialRAMPercentage=0", "-XX:-AlwaysPreTouch"));
-        Arrays.stream(System.getenv().getOrDefault("HUSHCOUNT_JAVA_OPTS", "").split("\\s+"))
-                .filter(option -> !option.isEmpty())
-                .forEach(command::add);
+        Arrays.stream(extra.split("\\s+")).filter(option -> !option.isEmpty()).forEach(command::add);
         cache().filter(Files::exists).ifPresent(cache -> command.add("-XX:AOTCache=" + cache));
         command.addAll(List.of("-cp", classPath()));
         command.addAll(javaOptions);
