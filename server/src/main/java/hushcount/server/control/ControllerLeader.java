@@ -42,6 +42,7 @@ import hushcount.server.control.state.ControllerState.AuditEntry;
 import hushcount.server.control.status.ClockWatch;
 import hushcount.server.control.status.Diagnosis;
 import hushcount.server.control.status.ShrunkGroups;
+import hushcount.server.control.witness.MarkWait;
 import hushcount.server.control.witness.OutsideWitness;
 import hushcount.server.control.witness.StoreCheck;
 import hushcount.server.counter.copy.DayOrigins;
@@ -55,6 +56,7 @@ import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
@@ -80,7 +82,8 @@ final class ControllerLeader {
             CounterReader counters,
             KnownKeysDrafter drafter,
             LocalFiles files,
-            OutsideWitness store) {}
+            OutsideWitness store,
+            MarkWait.Marker marker) {}
 
     private final Environment env;
     private final Office office;
@@ -94,6 +97,7 @@ final class ControllerLeader {
     private final WitnessedLog log;
     private final SaltGuard salts;
     private final StoreCheck storeCheck;
+    private final MarkWait markWait;
     private final PlanningRounds planning;
     private final Punctuality punctuality;
     private @Nullable Double lastReleaseLagSeconds;
@@ -123,6 +127,7 @@ final class ControllerLeader {
                 new CataloguePlanner(env, office.files(), nodeReports),
                 state().progress().nextMinute());
         storeCheck = new StoreCheck(env, office.store());
+        markWait = new MarkWait(env, office.marker());
         salts = new SaltGuard(
                 env,
                 office.peers(),
@@ -150,7 +155,10 @@ final class ControllerLeader {
         }
         OptionalLong now = now();
         log.commit(expiry.observe(state(), lagMillis(now), steadyMillis()));
-        if (log.commit(Calendar.publish(state(), nodeReports).map(next -> expiry.review(state(), next)))) {
+        sendMark();
+        if (log.commit(Calendar.publish(state(), nodeReports)
+                .filter(_ -> markWait.waitsBecause(state().view()).isEmpty())
+                .map(next -> expiry.review(state(), next)))) {
             punctuality.noteOnTime(steadyMillis());
             lastReleaseLagSeconds = Math.max(
                             0,
@@ -206,6 +214,14 @@ final class ControllerLeader {
         }
         if (agreeing.isPresent() && state().progress().agreed() != null) {
             storeCheck.cancel();
+            sendMark();
+        }
+    }
+
+    private void sendMark() throws ExecutionException, InterruptedException, TimeoutException {
+        OptionalInt forgotten = markWait.follow(state().view());
+        if (forgotten.isPresent()) {
+            log.commit(Calendar.noticeRollback(state(), forgotten.getAsInt(), 0));
         }
     }
 
@@ -248,8 +264,7 @@ final class ControllerLeader {
                 lagMillis(now) < 0 ? 0 : Math.max(1, lagMillis(now)) / 1000.0,
                 lastReleaseLagSeconds,
                 overdue()
-                        ? storeCheck
-                                .waitsBecause()
+                        ? waitsForStore()
                                 .filter(_ -> !state().progress().halted())
                                 .map(diagnosis::withheldForStore)
                                 .orElseGet(() -> diagnosis.withheld(salts.replacedSeed()))
@@ -311,8 +326,14 @@ final class ControllerLeader {
         return ruling.outcome();
     }
 
-    StoreCheck storeCheck() {
-        return storeCheck;
+    /** Present while a release waits for the object store, with the reason. */
+    Optional<String> waitsForStore() {
+        return storeCheck.waitsBecause().or(() -> markWait.waitsBecause(state().view()));
+    }
+
+    void goOnWithoutStore() {
+        storeCheck.skip();
+        markWait.excuse();
     }
 
     /** Throws {@link Refusal} while this leader is too new to tell whether a release is withheld. */

@@ -320,7 +320,7 @@ public final class ControllerService implements AutoCloseable {
         boolean skips = order.request() instanceof AdminRequest.SkipStoreCheck;
         long before = leader.state().version();
         Protocol.Outcome outcome = leader.carryOut(order.operator(), OrderEnvelope.of(order), admin -> {
-            if (skips && leader.storeCheck().waitsBecause().isEmpty()) {
+            if (skips && leader.waitsForStore().isEmpty()) {
                 throw new Refusal(409, "No release waits for the object store.");
             }
             if (order.request() instanceof AdminRequest.AbandonDay) {
@@ -342,15 +342,14 @@ public final class ControllerService implements AutoCloseable {
         });
         boolean isRepeat = leader.state().version() == before;
         if (skips && outcome.status() == 200 && !isRepeat) {
-            leader.storeCheck().skip();
+            leader.goOnWithoutStore();
         }
         return outcome;
     }
 
     /** With what only the leader's own memory holds. */
     private Trouble completed(Trouble found, ControllerLeader leader) {
-        return found.kind() == Trouble.Kind.DELAYED
-                        && leader.storeCheck().waitsBecause().isPresent()
+        return found.kind() == Trouble.Kind.DELAYED && leader.waitsForStore().isPresent()
                 ? Trouble.of(Trouble.Kind.AWAITS_STORE)
                 : forgotten.addTo(found, leader.state().topology().roster());
     }
@@ -495,7 +494,8 @@ public final class ControllerService implements AutoCloseable {
                             counters,
                             drafter,
                             files,
-                            store),
+                            store,
+                            view -> storeNews.mark(view).whenComplete((_, _) -> worker.wake())),
                     rosters.current(),
                     reports);
             nodeReports = reports;

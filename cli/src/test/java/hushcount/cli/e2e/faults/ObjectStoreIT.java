@@ -66,7 +66,7 @@ class ObjectStoreIT {
             awaitBackup(drill);
             Instant lost = drill.now();
             store.pause();
-            drill.playMinute();
+            playMinuteWithoutTheStore(drill);
 
             loseEveryMachine(drill);
             store.resume();
@@ -197,7 +197,7 @@ class ObjectStoreIT {
             awaitBackup(drill);
             Instant lost = drill.now();
             Files.delete(drill.node("n1").directory().storeCredentials());
-            drill.playMinute();
+            playMinuteWithoutTheStore(drill);
             drill.restartAll(node -> {
                 drill.saveFolder(node);
                 drill.putFolderBack(node);
@@ -277,14 +277,20 @@ class ObjectStoreIT {
     }
 
     @Test
-    void aSilentStoreHoldsReleasesBackOnlyAfterAPowerCut() throws IOException {
+    void aSilentStoreHoldsReleasesBackButNoEvents() throws IOException {
         try (Drill drill = start(3, "")) {
             drill.playMinute();
             store.pause();
-            drill.playMinute();
+            drill.send(100);
+            drill.setClock(drill.now().plus(ofMinutes(1)));
+            assertThat(drill.awaitWithheld("only the object store").halted()).isFalse();
+            assertThat(drill.latest()).contains(START);
+            drill.send(100);
             drill.restart(List.of(drill.node("n2")), _ -> {});
+            store.resume();
             drill.playMinute();
             drill.awaitSettled();
+            store.pause();
 
             drill.restartAll(_ -> {});
             drill.awaitSettled();
@@ -333,12 +339,10 @@ class ObjectStoreIT {
             drill.run("admin", "token", "create", "late", "--role", "analyst").ok();
             drill.playMinute();
             drill.playMinute();
+            assertThat(store.names("witness/").toString())
+                    .as("the marks, once a release can be read")
+                    .contains((Minutes.of(drill.now().toEpochMilli()) - 1) + ".");
             awaitBackup(drill);
-            drill.await(
-                    "the store's mark",
-                    () -> store.names("witness/")
-                            .toString()
-                            .contains((Minutes.of(drill.now().toEpochMilli()) - 1) + "."));
 
             drill.restartAll(_ -> disk.putImageBack(image));
             drill.awaitWithheld("rolled back");
@@ -478,6 +482,14 @@ class ObjectStoreIT {
                     node.directory().config(), "testClockMillis", drill.now().toEpochMilli());
         });
         drill.awaitWithheld("an earlier cluster");
+    }
+
+    private static void playMinuteWithoutTheStore(Drill drill) {
+        drill.send(100);
+        drill.setClock(drill.now().plus(ofMinutes(1)));
+        drill.awaitWithheld("only the object store");
+        drill.run("admin", "skip-store-check").ok();
+        drill.publishUntil(drill.now());
     }
 
     private static void awaitBackup(Drill drill) {

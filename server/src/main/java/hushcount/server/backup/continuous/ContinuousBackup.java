@@ -30,13 +30,15 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A node's part in keeping the object store up to date. Every node uploads and fetches its counter shards when asked. The one that
- * leads the controller also runs the {@link Chore}s, whose threads start only once the settings name a store. No verdict and no
- * release waits for any of this.
+ * leads the controller also runs the {@link Chore}s, whose threads start only once the settings name a store. No verdict waits for
+ * any of this, and a release only for its mark.
  */
 public final class ContinuousBackup implements StoreNews, AutoCloseable {
     private final Environment env;
@@ -54,6 +56,7 @@ public final class ContinuousBackup implements StoreNews, AutoCloseable {
     private final CatalogueFiles catalogueFiles;
     private final FormerStores formerStores;
     private final StoreMove move;
+    private final ReleaseMarker marker;
     private final BackupReach reach = new BackupReach();
     private volatile List<Chore> chores = List.of();
     private volatile @Nullable Rival rival;
@@ -82,6 +85,7 @@ public final class ContinuousBackup implements StoreNews, AutoCloseable {
         revocations = new RevocationMarks(genesis);
         uploader = new ShardUploader(env, peers, controller, buckets, counter::store);
         claim = new FolderClaim(genesis.clusterId(), marks);
+        marker = new ReleaseMarker(env::spawn, buckets, claim, marks);
         Offloads offloads = new Offloads(controller);
         openDay = new DayUpload(new ShardHolders(env, peers), backups::sealedPlanOf);
         closedDays = new ClosedDays(
@@ -108,6 +112,11 @@ public final class ContinuousBackup implements StoreNews, AutoCloseable {
                 })
                 .register(metrics);
         controller.onChange(this::wake);
+    }
+
+    @Override
+    public CompletableFuture<OptionalInt> mark(View view) {
+        return marker.mark(view);
     }
 
     @Override
@@ -161,7 +170,7 @@ public final class ContinuousBackup implements StoreNews, AutoCloseable {
         View view = controller.current();
         if (chores.isEmpty() && !closed && view != null && view.schedule().store() != null) {
             chores = List.of(
-                    new Chore(env, "witness", this::nextRound, this::markRelease),
+                    new Chore(env, "witness", this::nextRound, this::tidyMarks),
                     new Chore(env, "settings", this::nextRound, round -> controllerFiles.bringUpToDate(checked(round))),
                     new Chore(env, "catalogue", this::nextRound, round -> catalogueFiles.bringUpToDate(checked(round))),
                     new Chore(env, "open_day", this::nextRound, round -> storeOpenDay(checked(round))),
@@ -210,9 +219,9 @@ public final class ContinuousBackup implements StoreNews, AutoCloseable {
                         buckets.open(store.address())));
     }
 
-    private void markRelease(Round round) throws IOException {
+    private void tidyMarks(Round round) throws IOException {
         requireFolder(round);
-        marks.record(round.bucket(), round.view().progress().settledMinute());
+        marks.tidyUp(round.bucket(), round.view());
     }
 
     private void exchangeRevocations(Round round) throws IOException {

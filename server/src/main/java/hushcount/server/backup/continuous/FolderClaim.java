@@ -36,6 +36,14 @@ final class FolderClaim {
         }
     }
 
+    private static final class ForeignException extends IOException {
+        private static final long serialVersionUID = 1;
+
+        ForeignException() {
+            super("its folder holds the backups of another cluster; name another folder in store.url");
+        }
+    }
+
     private final String cluster;
     private final ReleaseMarks marks;
 
@@ -53,6 +61,18 @@ final class FolderClaim {
         }
     }
 
+    /** Whether this cluster is the folder's writer, or has just become it. That usually takes one request. */
+    boolean tryToHold(View view, Bucket bucket) throws IOException {
+        try {
+            if (!isHeldBy(view, bucket)) {
+                claim(bucket, view);
+            }
+            return true;
+        } catch (TakenException | ForeignException e) {
+            return false;
+        }
+    }
+
     /** Claims nothing. */
     boolean isHeldBy(View view, Bucket bucket) throws IOException {
         return isOwn(newestClaim(bucket), view);
@@ -66,7 +86,7 @@ final class FolderClaim {
         }
         Optional<String> label = labelOf(bucket);
         if (label.isPresent() ? !label.get().equals(cluster) : mayBeAnotherClusters(bucket)) {
-            throw new IOException("its folder holds the backups of another cluster; name another folder in store.url");
+            throw new ForeignException();
         }
         // At level 4 a cluster had no name as a writer, and went by the label.
         StoreWriter own = view.schedule().writer();

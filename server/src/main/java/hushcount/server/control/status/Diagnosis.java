@@ -194,7 +194,7 @@ public record Diagnosis(ControllerState state, NodeReports nodeReports) {
 
     public Withheld withheldForStore(String failure) {
         return withheld(
-                "Most of the controller's nodes have restarted, and only the object store can show that their disks were not put back: "
+                "The release waits for its record, since only the object store can show that the nodes' disks were not put back: "
                         + failure + ".",
                 List.of(),
                 "Bring the store back, or mend its address or the nodes' credentials. Only if no disk or machine was put back from a snapshot, run `hushcount admin skip-store-check`.");

@@ -16,6 +16,7 @@ import hushcount.server.settings.StoreAddress;
 import hushcount.server.view.Day;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
@@ -255,6 +256,41 @@ class StoreCareTest {
         first.nameAnotherStore();
         first.backUp();
         assertThat(bucket.oldVersions).containsExactlyInAnyOrderElementsOf(lastCopies);
+    }
+
+    @Test
+    void aMarkMayBeRepeatedOnlyForTheSameRelease() {
+        int next = first.nextMinute();
+        assertThat(first.mark(2, 7).join()).isEmpty();
+        assertThat(first.mark(2, 7).join()).as("by the next leader").isEmpty();
+        assertThat(first.mark(2, 8).join()).as("with other counts").hasValue(next + 1);
+        assertThat(first.mark(1, 7).join()).as("of fewer minutes").hasValue(next + 1);
+        assertThat(first.mark(3, 7).join()).as("of more minutes").hasValue(next + 1);
+        assertThat(first.mark(2, 7).join()).as("after those were refused").isEmpty();
+    }
+
+    @Test
+    void aClusterThatDoesNotHaveTheFolderLeavesNoMarkAndIsNotHaltedByTheWriters() throws IOException {
+        StoringCluster rehearsal = successorOn(DAY);
+        assertThatThrownBy(rehearsal::backUp).isInstanceOf(FolderClaim.TakenException.class);
+        first.publishThrough(Minutes.lastOf(DAY));
+        assertThat(first.mark(1, 7).join()).isEmpty();
+        Map<String, byte[]> before = Map.copyOf(bucket.objects);
+        assertThat(rehearsal.mark(1, 8).join()).isEmpty();
+        assertThat(bucket.objects).isEqualTo(before);
+    }
+
+    @Test
+    void aMarkFailsIfAnyOfItsRequestsDoes() {
+        List<String> before = bucket.namesWith(ReleaseMarks.FOLDER);
+        for (int answered = 0; answered < 3; answered++) {
+            bucket.failAfter(answered);
+            assertThat(first.mark(1, 7)).isCompletedExceptionally();
+        }
+        assertThat(bucket.namesWith(ReleaseMarks.FOLDER)).isEqualTo(before);
+        bucket.failAfter(3);
+        assertThat(first.mark(1, 7).join()).isEmpty();
+        assertThat(bucket.namesWith(ReleaseMarks.FOLDER)).hasSize(2);
     }
 
     private StoringCluster successorOn(int day) {
