@@ -872,7 +872,7 @@ components:
         days: {type: integer}
         epsilon: {type: number}
         delta: {type: number}
-        ceiling: {description: "The most that a day's budget can ever be set to, if the cluster was created with that.", type: object, properties: {epsilon: {type: number}, delta: {type: number}}}
+        ceiling: {description: "The most that a day's budget can ever be set to, if the cluster was created with that.", type: object, properties: {epsilon: {type: number}, delta: {type: number}, window: {description: "The most that any so many days in a row add up to.", type: object, properties: {epsilon: {type: number}, days: {type: integer}}}}}
         complete: {type: boolean, description: "If false, epsilon and delta may be too small."}
         unrecorded_days:
           type: array

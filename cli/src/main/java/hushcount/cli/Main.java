@@ -1,5 +1,6 @@
 package hushcount.cli;
 
+import hushcount.cli.privacy.PrivacyCommand;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import hushcount.cli.admin.AdminCommand;
@@ -66,6 +67,7 @@ public final class Main {
             TopCommand.class,
             ExportCommand.class,
             ReportCommand.class,
+            PrivacyCommand.class,
             StatusCommand.class,
             AdminCommand.class);
 

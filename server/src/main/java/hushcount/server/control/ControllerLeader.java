@@ -1,5 +1,6 @@
 package hushcount.server.control;
 
+import hushcount.server.control.plan.CeilingGuard;
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
 import hushcount.privacy.DayPlan;
@@ -94,6 +95,7 @@ final class ControllerLeader {
     private final CutOffEnds cutOffEnds;
     private final RisePlanner rises;
     private final DayPlanner days;
+    private final CeilingGuard ceiling;
     private final WitnessedLog log;
     private final SaltGuard salts;
     private final StoreCheck storeCheck;
@@ -126,6 +128,7 @@ final class ControllerLeader {
                 new KnownKeysPlanner(env, office.drafter()),
                 new CataloguePlanner(env, office.files(), nodeReports),
                 state().progress().nextMinute());
+        ceiling = new CeilingGuard(office.founding().genesis().ceiling());
         storeCheck = new StoreCheck(env, office.store());
         markWait = new MarkWait(env, office.marker());
         salts = new SaltGuard(
@@ -280,7 +283,7 @@ final class ControllerLeader {
                         state().topology(),
                         nodeReports,
                         office.replica().status().members())
-                .addTo(clockWatch.addTo(days.addTo(status), clockKeepers()));
+                .addTo(clockWatch.addTo(days.addTo(ceiling.problem(state()).map(status::withProblem).orElse(status)), clockKeepers()));
     }
 
     /** Lets a day's caps rise as they would have in the time that a test clock is about to skip. */
@@ -345,8 +348,8 @@ final class ControllerLeader {
     }
 
     private Optional<DayPlan> planOrHandOver(long nowMillis) {
-        Optional<DayPlan> plan = days.next(state(), nowMillis);
-        owesPlan = plan.isEmpty();
+        Optional<DayPlan> plan = ceiling.admit(state(), () -> days.next(state(), nowMillis));
+        owesPlan = plan.isEmpty() && !ceiling.withholds(state());
         if (owesPlan) {
             handOverToOneOf(days.betterPlanners(state()));
         }
