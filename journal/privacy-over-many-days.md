@@ -11,7 +11,7 @@ The old bound added the chance of an exceptional key, 2⁻⁸³ a day, times 1 +
 |---|---|
 | Compose the daily (2, 1e-9) as a black box | Hundreds, since it forgets that the days are Gaussian. |
 | Prove a smaller chance, such as 2⁻¹²⁰ | It only moves the end, and changes the sampler's error of every stored day. |
-| Pay for the exceptional keys within each day, and compose whole curves | 55.x for a year at the defaults, with no end. **Chosen.** |
+| Pay for the exceptional keys within each day, and compose whole curves | 55.4 for a year at the defaults, with no end. **Chosen.** |
 
 The new bound takes the sampler's error for a Gaussian shift, which costs a little more over few days. So the report takes the lower of both.
 The argument is step 8 of the proof. One model wrote it, and nobody has reviewed it.
