@@ -1,6 +1,5 @@
 package hushcount.cli;
 
-import hushcount.cli.privacy.PrivacyCommand;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import hushcount.cli.admin.AdminCommand;
@@ -15,6 +14,7 @@ import hushcount.cli.generate.GenerateCommand;
 import hushcount.cli.local.TrainCommand;
 import hushcount.cli.local.UpCommand;
 import hushcount.cli.plan.PlanCommand;
+import hushcount.cli.privacy.PrivacyCommand;
 import hushcount.cli.read.ExportCommand;
 import hushcount.cli.read.GetCommand;
 import hushcount.cli.read.LoginCommand;

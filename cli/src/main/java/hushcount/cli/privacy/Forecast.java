@@ -18,7 +18,13 @@ import tools.jackson.databind.annotation.JsonNaming;
 /** The guarantee of so many days under the same settings. */
 @JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
 @JsonInclude(JsonInclude.Include.NON_NULL)
-record Forecast(int days, double dailyEpsilon, double dailyDelta, double epsilon, double delta, @Nullable Fit within) {
+record Forecast(
+        int days,
+        double dailyEpsilon,
+        double dailyDelta,
+        double epsilon,
+        double delta,
+        @Nullable Fit within) {
     static final int MOST_DAYS = 3660;
 
     /**

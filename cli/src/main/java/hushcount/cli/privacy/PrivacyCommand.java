@@ -1,12 +1,13 @@
 package hushcount.cli.privacy;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import hushcount.rpc.TrustedCertificates;
+
 import hushcount.cli.api.Connection;
 import hushcount.cli.api.Failure;
 import hushcount.cli.setup.ClusterDirectory;
 import hushcount.cli.setup.CreationOptions;
 import hushcount.formats.Json;
+import hushcount.rpc.TrustedCertificates;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.identity.Role;
 import hushcount.server.settings.Settings;
@@ -32,9 +33,17 @@ public final class PrivacyCommand {
             header = "Show what so many days add up to for a listener who is active on each.",
             description = "It takes the cluster's settings, which needs an operator token, or those of a file.")
     void forecast(
-            @Option(names = "--days", required = true, paramLabel = "N", description = "How many days, up to 3660.") int days,
-            @Option(names = "--config", paramLabel = "FILE", description = "Settings in TOML, in place of a cluster's.") @Nullable Path config,
-            @Option(names = "--within", paramLabel = "EPSILON", description = "Also find the daily epsilon that keeps those days within this.") @Nullable Double within,
+            @Option(names = "--days", required = true, paramLabel = "N", description = "How many days, up to 3660.")
+                    int days,
+            @Option(names = "--config", paramLabel = "FILE", description = "Settings in TOML, in place of a cluster's.")
+                    @Nullable
+                    Path config,
+            @Option(
+                            names = "--within",
+                            paramLabel = "EPSILON",
+                            description = "Also find the daily epsilon that keeps those days within this.")
+                    @Nullable
+                    Double within,
             @Option(names = "--json", description = "Print one JSON object.") boolean json)
             throws IOException {
         if (days < 1 || days > Forecast.MOST_DAYS) {
@@ -46,7 +55,10 @@ public final class PrivacyCommand {
         Settings settings = config != null
                 ? CreationOptions.readSettings(config)
                 : Json.MAPPER.treeToValue(
-                        connection.api(Role.OPERATOR).admin(new AdminRequest.ShowConfig()).required("settings"),
+                        connection
+                                .api(Role.OPERATOR)
+                                .admin(new AdminRequest.ShowConfig())
+                                .required("settings"),
                         Settings.class);
         Forecast forecast = Forecast.of(settings.privacy(), days, within);
         System.out.println(json ? Json.MAPPER.writeValueAsString(forecast) : forecast.describe());
@@ -57,9 +69,21 @@ public final class PrivacyCommand {
             header = "Print a signed account of some days' budgets, changes and expired counts, for an auditor.",
             description = "It needs an operator token, and signs with admin/ca.key. 'privacy verify' reads it.")
     void statement(
-            @Option(names = "--from", required = true, paramLabel = "DAY", description = "The first UTC day.") LocalDate from,
-            @Option(names = "--to", required = true, paramLabel = "DAY", description = "The last one, at most 366 days on.") LocalDate to,
-            @Option(names = "--key", paramLabel = "FILE", description = "The cluster's ca.key, which stays on this machine (default: the one in --dir).") @Nullable Path key)
+            @Option(names = "--from", required = true, paramLabel = "DAY", description = "The first UTC day.")
+                    LocalDate from,
+            @Option(
+                            names = "--to",
+                            required = true,
+                            paramLabel = "DAY",
+                            description = "The last one, at most 366 days on.")
+                    LocalDate to,
+            @Option(
+                            names = "--key",
+                            paramLabel = "FILE",
+                            description =
+                                    "The cluster's ca.key, which stays on this machine (default: the one in --dir).")
+                    @Nullable
+                    Path key)
             throws IOException {
         if (to.isBefore(from) || to.isAfter(from.plusDays(Statement.MOST_DAYS))) {
             throw Failure.misuse("--to must be from 0 to " + Statement.MOST_DAYS + " days after --from");

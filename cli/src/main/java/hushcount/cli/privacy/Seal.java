@@ -28,7 +28,10 @@ final class Seal {
         try {
             ECDSASigner signer = new ECDSASigner(key);
             JWSObject signed = new JWSObject(
-                    new JWSHeader.Builder(signer.supportedECDSAAlgorithm()).type(TYPE).build(), new Payload(statement));
+                    new JWSHeader.Builder(signer.supportedECDSAAlgorithm())
+                            .type(TYPE)
+                            .build(),
+                    new Payload(statement));
             signed.sign(signer);
             return signed.serialize();
         } catch (JOSEException e) {

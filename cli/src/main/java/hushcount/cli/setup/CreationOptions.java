@@ -1,9 +1,5 @@
 package hushcount.cli.setup;
 
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
-import java.util.Objects;
-import java.util.List;
 import hushcount.cli.api.Failure;
 import hushcount.server.identity.Ceiling;
 import hushcount.server.settings.Settings;
@@ -13,7 +9,11 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -40,12 +40,17 @@ public final class CreationOptions {
     @Option(
             names = "--max-epsilon",
             paramLabel = "EPSILON",
-            description = "A ceiling that no operator can raise later: on a day's epsilon, such as 2, or on that of any so many"
-                    + " days in a row, such as 8/30d. Give it twice for both.")
+            description =
+                    "A ceiling that no operator can raise later: on a day's epsilon, such as 2, or on that of any so many"
+                            + " days in a row, such as 8/30d. Give it twice for both.")
     @Nullable
     List<String> maxEpsilons;
 
-    @Option(names = "--max-delta", paramLabel = "DELTA", description = "The same for a day's delta (default: none, or the settings' under a ceiling over several days).")
+    @Option(
+            names = "--max-delta",
+            paramLabel = "DELTA",
+            description =
+                    "The same for a day's delta (default: none, or the settings' under a ceiling over several days).")
     @Nullable
     Double maxDelta;
 
@@ -60,7 +65,8 @@ public final class CreationOptions {
             for (String text : Objects.requireNonNullElse(maxEpsilons, List.<String>of())) {
                 Matcher parts = EPSILON.matcher(text);
                 if (!parts.matches() || (parts.group(2) == null ? daily : window) != null) {
-                    throw Failure.misuse("--max-epsilon takes at most one number, such as 2, and one with days, such as 8/30d");
+                    throw Failure.misuse(
+                            "--max-epsilon takes at most one number, such as 2, and one with days, such as 8/30d");
                 }
                 double epsilon = Double.parseDouble(parts.group(1));
                 if (parts.group(2) == null) {
@@ -71,7 +77,9 @@ public final class CreationOptions {
             }
             Settings settings = settings();
             // A larger delta would buy less noise at the same epsilon.
-            Double delta = window != null && maxDelta == null ? Double.valueOf(settings.privacy().delta()) : maxDelta;
+            Double delta = window != null && maxDelta == null
+                    ? Double.valueOf(settings.privacy().delta())
+                    : maxDelta;
             Ceiling ceiling = new Ceiling(daily, delta, window);
             ceiling.check(settings);
             return ceiling;

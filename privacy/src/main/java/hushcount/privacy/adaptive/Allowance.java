@@ -28,8 +28,8 @@ public final class Allowance {
         double shift = Normal.least(
                 -LARGEST_SHIFT,
                 -1e-9,
-                negative -> GaussianDay.ofShift(-negative, dailyDelta).times(days).epsilonAt(days * dailyDelta)
-                        <= epsilon);
+                negative ->
+                        GaussianDay.ofShift(-negative, dailyDelta).times(days).epsilonAt(days * dailyDelta) <= epsilon);
         dailySquaredShift = shift * shift;
     }
 

@@ -54,6 +54,7 @@ public record Guarantee(double epsilon, double delta) {
         double epsilon =
                 samplerEpsilon + Normal.least(0, plainSum, candidate -> Accountant.delta(sigma, candidate) <= allowed);
         boolean proven = SamplerError.tailIsCovered(epsilon, delta / days.size());
-        return new Guarantee(Math.min(proven ? Math.min(plainSum, epsilon) : plainSum, together.epsilonAt(delta)), delta);
+        return new Guarantee(
+                Math.min(proven ? Math.min(plainSum, epsilon) : plainSum, together.epsilonAt(delta)), delta);
     }
 }

@@ -27,7 +27,8 @@ class GaussianDayTest {
             Parameters day = Parameters.DEFAULT.withEpsilon(random.nextDouble(1, 20));
             int days = random.nextInt(1, 1000);
             Guarantee total = Guarantee.ofDays(Collections.nCopies(days, day));
-            double idealSigma = Accountant.multiplier(day.epsilon(), Budget.GAUSSIAN_DELTA * day.delta()) / Math.sqrt(days);
+            double idealSigma =
+                    Accountant.multiplier(day.epsilon(), Budget.GAUSSIAN_DELTA * day.delta()) / Math.sqrt(days);
             assertThat(Accountant.delta(idealSigma, total.epsilon())).isLessThan(total.delta());
             assertThat(Accountant.delta(idealSigma, 0.95 * total.epsilon())).isGreaterThan(total.delta());
         }
@@ -47,6 +48,7 @@ class GaussianDayTest {
         Parameters fitted = Parameters.DEFAULT.withEpsilon(
                 month.largestEpsilonFor(Parameters.DEFAULT).orElseThrow());
         assertThat(Guarantee.ofDays(Collections.nCopies(30, fitted)).epsilon()).isBetween(7.8, 8.0);
-        assertThat(new Allowance(0.01, 366, 1e-9).largestEpsilonFor(Parameters.DEFAULT)).isEmpty();
+        assertThat(new Allowance(0.01, 366, 1e-9).largestEpsilonFor(Parameters.DEFAULT))
+                .isEmpty();
     }
 }

@@ -1,6 +1,5 @@
 package hushcount.server.control;
 
-import hushcount.server.control.plan.CeilingGuard;
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
 import hushcount.privacy.DayPlan;
@@ -22,6 +21,7 @@ import hushcount.server.control.placement.PriceCopies;
 import hushcount.server.control.placement.SharedFileCopies;
 import hushcount.server.control.plan.CapPlanner;
 import hushcount.server.control.plan.CataloguePlanner;
+import hushcount.server.control.plan.CeilingGuard;
 import hushcount.server.control.plan.DayPlanner;
 import hushcount.server.control.plan.KnownKeysDrafter;
 import hushcount.server.control.plan.KnownKeysPlanner;
@@ -283,7 +283,11 @@ final class ControllerLeader {
                         state().topology(),
                         nodeReports,
                         office.replica().status().members())
-                .addTo(clockWatch.addTo(days.addTo(ceiling.problem(state()).map(status::withProblem).orElse(status)), clockKeepers()));
+                .addTo(clockWatch.addTo(
+                        days.addTo(ceiling.problem(state())
+                                .map(status::withProblem)
+                                .orElse(status)),
+                        clockKeepers()));
     }
 
     /** Lets a day's caps rise as they would have in the time that a test clock is about to skip. */

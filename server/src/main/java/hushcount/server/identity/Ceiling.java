@@ -16,7 +16,10 @@ import org.jspecify.annotations.Nullable;
  * @param window null if there is none, as in every cluster from before 6.0.0
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
-public record Ceiling(@Nullable Double epsilon, @Nullable Double delta, @Nullable Window window) {
+public record Ceiling(
+        @Nullable Double epsilon,
+        @Nullable Double delta,
+        @Nullable Window window) {
     /** The most that any so many days in a row may add up to. */
     public record Window(double epsilon, int days) {
         public static final int MOST_DAYS = 366;

@@ -109,7 +109,9 @@ public record Diagnosis(ControllerState state, NodeReports nodeReports) {
         }
         if (state.schedule().day(Minutes.day(minute)).isEmpty()) {
             return withheld(
-                    "The day has no plan and no secret yet.", List.of(), "See whether a problem below says why. If none does, check the clocks of the controller's nodes.");
+                    "The day has no plan and no secret yet.",
+                    List.of(),
+                    "See whether a problem below says why. If none does, check the clocks of the controller's nodes.");
         }
         List<LedgerShard> unsealed = state.topology().ledgers().stream()
                 .filter(shard -> nodeReports.copiesOf(shard).stream().noneMatch(copy -> copy.sealedMinute() >= minute))

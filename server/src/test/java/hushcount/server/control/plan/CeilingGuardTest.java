@@ -55,8 +55,11 @@ class CeilingGuardTest {
                 state = state.with(state.policy().with(asked, Instant.EPOCH));
             }
             int day = Calendar.firstUnfrozenDay(state);
-            if (withSecondClusters && random.nextInt(8) == 0 && state.schedule().day(day - 1).isPresent()) {
-                Schedule.Spending first = state.schedule().day(day - 1).orElseThrow().spending();
+            if (withSecondClusters
+                    && random.nextInt(8) == 0
+                    && state.schedule().day(day - 1).isPresent()) {
+                Schedule.Spending first =
+                        state.schedule().day(day - 1).orElseThrow().spending();
                 restore(first, first);
                 truth.add(first);
             }
@@ -89,14 +92,16 @@ class CeilingGuardTest {
         assertThat(guard.problem(state).orElseThrow())
                 .contains(Minutes.formatDay(Calendar.firstUnfrozenDay(state)), "epsilon 4.0 in any 7 days");
 
-        state = state.with(state.policy().with(settings(LARGEST / 10, "[caps]\npoints = 10\nper_key = 2\n"), Instant.EPOCH));
+        state = state.with(
+                state.policy().with(settings(LARGEST / 10, "[caps]\npoints = 10\nper_key = 2\n"), Instant.EPOCH));
         assertThat(plan()).isTrue();
         assertThat(guard.problem(state)).isEmpty();
     }
 
     @Test
     void settingsThatEveryDayCannotHaveAreRefusedWithTheMostThatFits() {
-        assertThatThrownBy(() -> CEILING.check(Settings.DEFAULT)).hasMessageContaining("The most that fits is " + LARGEST);
+        assertThatThrownBy(() -> CEILING.check(Settings.DEFAULT))
+                .hasMessageContaining("The most that fits is " + LARGEST);
         assertThatThrownBy(() -> CEILING.check(SettingsToml.parse("[privacy]\nepsilon = 1.0\ndelta = 1e-6\n")))
                 .hasMessageContaining("privacy.delta");
     }
@@ -123,7 +128,8 @@ class CeilingGuardTest {
         abandon(day);
         Schedule old = state.schedule();
         state = state.with(old.withPast(
-                old.expired(), IntStream.concat(old.unrecordedDays().stream().mapToInt(any -> any), IntStream.of(day))));
+                old.expired(),
+                IntStream.concat(old.unrecordedDays().stream().mapToInt(any -> any), IntStream.of(day))));
     }
 
     private void abandon(int day) {
