@@ -44,6 +44,9 @@ public record Level(int current, int ordered) {
 
     /** The rules of the days that are planned now. A release with new rules names the old ones here for the old level. */
     public RuleVersions rules() {
-        return admitsRelease5() ? RULES_OF_RELEASE_5 : RuleVersions.NEWEST;
+        if (admitsRelease5()) {
+            return RULES_OF_RELEASE_5;
+        }
+        return RuleVersions.NEWEST;
     }
 }
