@@ -38,10 +38,7 @@ class OverloadTest {
             new Proposer.Orders(T0, false, () -> completedFuture(false), 0, RULES, 0);
     private static final int TICKS_A_SECOND = 50;
     private static final List<EventBatch> BATCHES = IntStream.of(500, 1000, 2000, 4000)
-            .mapToObj(events -> Fixtures.batch(IntStream.range(0, events)
-                    .mapToObj(user -> new Event(events + user, user, T0, "track"))
-                    .toArray(Event[]::new)))
-            .toList();
+            .mapToObj(OverloadTest::batchOf).toList();
 
     private record Logged(List<EventBatch> batches, CompletableFuture<List<Verdicts>> verdicts) {
         int bytes() {
@@ -90,6 +87,20 @@ class OverloadTest {
     }
 
     @Test
+    void batchesThatAreLargerThanTheCreditGoToTheJudgeOneByOne() {
+        run(20, 0.5, 3);
+        run(10, 0.5, 0);
+        EventBatch large = batchOf(40_000);
+        assertThat(large.size()).isGreaterThan(Credit.LEAST_BYTES * 3 / 2);
+        for (int producer = 0; producer < 3; producer++) {
+            offer(large);
+            proposer.lead(STANDING, ORDERS);
+        }
+
+        assertThat(withJudge).hasSize(1);
+    }
+
+    @Test
     void aLeaderThatHasBecomeFastAgainSoonRefusesNothing() {
         run(30, 0.5, 3);
         run(2, 40, 20);
@@ -126,6 +137,12 @@ class OverloadTest {
         run(2.5, 0, 12);
 
         assertThat(proposer.needsRelief()).isTrue();
+    }
+
+    private static EventBatch batchOf(int events) {
+        return Fixtures.batch(IntStream.range(0, events)
+                .mapToObj(user -> new Event(events + user, user, T0, "track"))
+                .toArray(Event[]::new));
     }
 
     /** The rates are in megabytes a second. */
