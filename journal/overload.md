@@ -1,0 +1,68 @@
+# Overload and recovery
+
+In 5.0.0 a leader gave up on a batch after 7 s, but judged it anyway. The resend was all duplicates, which cost 60 times as much as new
+events, so it timed out too ([H912](bugs/H912.md)). Every batch needs every shard, so one stuck shard stopped all producers.
+
+## Method
+
+Three nodes had one pinned core each, TLS and real noise, and no ahead-of-time cache. 48 Java clients sent light listeners, a third of the
+events on one key. *Goodput* counts an event once its whole batch has verdicts, and *judged* once its shard has answered. A *wait* is
+the longest of a probe of 100 events. Other work ran on the machine's other cores and on the same disk. A run could use 7 GB of disk,
+which is about 20 million events, so all runs are short and the nodes' compilers were still busy. The runs used a script that can also
+slow, kill and restart nodes. `bench/run overload` measures the curve alone.
+
+RESULTS
+
+## Admission
+
+| Option | Outcome |
+|---|---|
+| Only drop the 7 s deadline | In a trial on 5.0.0 no shard stuck, but waits stayed at 20 s. |
+| Fixed entries of a seventh the size | In that trial waits fell to 8 s. Fast nodes would pay for seven times as many entries. |
+| A credit that travels in the answer | Not built. Released clients would not read it, so the leader must refuse the excess anyway. |
+| Judge a part of a batch, and answer `retry` for the rest | Not built. Clients put such events at the back, which reorders a listener's events. |
+| **A credit that only the leader knows** | Built. Clients already halve and quarter their batches on slow and `busy` answers. |
+
+Only slow answers lower the credit. A rate measured over all answers would read low at a light load, where an entry's fixed cost is all
+that shows, and a spike would then be refused. At an ordinary load the credit stays at its most, and entries have the sizes that they had.
+
+A disk whose every sync takes over a second also lowers the credit, to 768 KiB, although smaller entries do not help it.
+
+Several batches in flight for one producer and shard were not built. Under overload the queue at the leader is never empty, so they could add nothing there.
+
+## Resends
+
+A look-up took 64 ids. For each id that a run's Bloom filter passed, it went through all of that section's fingerprints, and then read
+a few blocks. A resend's ids lie side by side, so the same blocks were read and decrypted dozens of times. Now ids beyond the first 64 are
+divided by slot, and one pass over a section's fingerprints serves all of them. No memory is set aside, so the gain holds after a failover.
+
+Keeping each producer's last answer was not built, since a producer that has restarted has a new identity. Neither was looking ids up beside the round: one listener's resend would move
+others' events into another minute, which the privacy proof forbids. The credit bounds how long a round takes instead.
+
+## Followers
+
+A follower that is behind no longer slows a shard, if the cluster has a node that could take its copy. It is named after 10 s and replaced after 30 s, as before.
+
+Dropping the pace altogether was rejected. Three nodes have nowhere to put the copy, so [H140](bugs/H140.md) and [H360](bugs/H360.md) would be back for them, with waits of minutes after a kill.
+One run with no pace at all had about the goodput of one with it. There the pace stays, but a follower that came back less than a minute ago does not set it ([H913](bugs/H913.md)).
+
+What became weaker: with a node to spare, a kill while the slow copy is still being replaced waits for all that it lacks. A dead node counts as one to spare until it is removed.
+
+## Leads
+
+Slow nodes passed leads round in a ring. A node whose host takes most of its core sees its own process use little, so it seemed to have time
+to spare as soon as it had given its lead away. It now relieves nobody for 30 s. A leader that keeps working off full entries asks for relief only after 10 s.
+
+The first version took a leader for overloaded once it had refused a batch. Clients' own windows often keep it from refusing any, so leads still moved after 3 s.
+
+Relief was not removed. In a cluster of unequal nodes, it is what gives a slow machine less of the work.
+
+## Failover
+
+When a process dies, the system closes its connections. A follower that sees this, and cannot connect again, forgets the leader, and the
+next in line stands after 44 ms. Pre-votes make a wrong guess harmless. A shorter election time-out would have helped paused nodes too, but starved one-core nodes already exceed the present one.
+A machine that loses power closes nothing, so that still takes the timer.
+
+## The start
+
+START
