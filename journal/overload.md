@@ -51,11 +51,16 @@ What became weaker: with a node to spare, a kill while the slow copy is still be
 ## Leads
 
 Slow nodes passed leads round in a ring. A node whose host takes most of its core sees its own process use little, so it seemed to have time
-to spare as soon as it had given its lead away. It now relieves nobody for 30 s. A leader that keeps working off full entries asks for relief only after 10 s.
+to spare as soon as it had given its lead away. It now relieves nobody for 30 s.
 
 The first version took a leader for overloaded once it had refused a batch. Clients' own windows often keep it from refusing any, so leads still moved after 3 s.
 
-Relief was not removed. In a cluster of unequal nodes, it is what gives a slow machine less of the work.
+The second let a leader that worked off full entries ask after 10 s, and any other after 1 s. On twelve 8-core servers, with shards of 4 GB, that was still far too
+eager. At 4.5 million events a second every spike of the waits followed a hand-over. At 9 million there were 95 hand-overs in two minutes, opening slots took
+13.6 cores where judging took 5.8, and goodput fell to 3.6 million. Nodes with idle cores always seemed able to help, although one shard's judge is one thread.
+
+Now a leader must be slow in itself: for 30 s it gives no prompt verdict and answers under half of the largest credit, or its own backlog admits only a trickle.
+The cost is that a node whose disk or processor turns slow keeps its large shards for 30 s, and one that is only somewhat slow keeps them.
 
 ## Failover
 

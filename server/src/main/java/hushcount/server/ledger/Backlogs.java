@@ -61,10 +61,9 @@ final class Backlogs {
                 measured.values().stream().mapToLong(CopyBacklog::overdueBytes).sum();
     }
 
-    /** Whether this node is too far behind to lead that shard. Its verdicts do not show that, since it refuses what it has no time for. */
-    boolean holdsBack(int shard) {
-        return checkpointsPressure() > 1
-                || measured.getOrDefault(shard, CopyBacklog.NONE).pressure() > 1;
+    /** How far this node's own backlogs hold that shard back, as of the last measurement. */
+    double ownPressure(int shard) {
+        return Math.max(checkpointsPressure(), measured.getOrDefault(shard, CopyBacklog.NONE).pressure());
     }
 
     /** Twenty copies that are each within their own limit can be gigabytes behind together. */

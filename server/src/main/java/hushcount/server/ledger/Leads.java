@@ -117,11 +117,13 @@ final class Leads implements AutoCloseable {
                 if (takesEvents && copy.machine.isLarge()) {
                     copy.reconciler.shedIfShort(copy.shard);
                 }
+                double pressure = backlogs.ownPressure(copy.shard.id());
+                boolean needsRelief = copy.proposer.needsRelief(copy.machine.isLarge(), pressure > Throttle.PRESSURE_OF_A_TRICKLE);
                 if (isColdWinner && takesEvents) {
                     copy.reconciler.deferToPreferred(copy.shard);
-                } else if (copy.proposer.needsRelief() || backlogs.holdsBack(copy.shard.id()) || !takesEvents) {
+                } else if (needsRelief || !takesEvents) {
                     copy.reconciler.seekRelief(copy.shard, takesEvents);
-                } else if (copy.proposer.isStrained()) {
+                } else if (copy.proposer.isStrained() || pressure > 1) {
                     copy.reconciler.noteStrain();
                 }
             } else {

@@ -10,6 +10,8 @@ import hushcount.env.Clock;
  */
 final class Throttle {
     static final double HIGHEST_PRESSURE = 2;
+    /** It then admits about 2 MiB a second, a fraction of what one core judges. */
+    static final double PRESSURE_OF_A_TRICKLE = 1.6;
 
     private static final double MOST_BYTES_PER_SECOND = 64 << 20;
     private static final double LEAST_BYTES_PER_SECOND = 256 << 10;

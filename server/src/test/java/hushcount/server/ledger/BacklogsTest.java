@@ -56,13 +56,13 @@ class BacklogsTest {
     }
 
     @Test
-    void aLeaderThatRefusesEventsForItsOwnBacklogNeedsRelief() {
+    void aLeaderKnowsWhichShardsItsOwnBacklogHoldsBack() {
         var backlogs = new Backlogs(
                 () -> Map.of(1, WITHIN_ITS_LIMIT, 2, new CopyBacklog(0, 0, 150 << 20, 250 << 20)),
                 new MemoryShares(4L << 30));
         backlogs.measure();
 
-        assertThat(IntStream.of(1, 2).filter(backlogs::holdsBack)).containsExactly(2);
+        assertThat(IntStream.of(1, 2).filter(shard -> backlogs.ownPressure(shard) > 1)).containsExactly(2);
     }
 
     private static Backlogs nodeWithCopies(int count) {

@@ -28,6 +28,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A leader on a manual clock, whose judge works through so many bytes a second. */
 class OverloadTest {
@@ -54,9 +55,13 @@ class OverloadTest {
             (Replica) Proxy.newProxyInstance(
                     Replica.class.getClassLoader(), new Class<?>[] {Replica.class}, (_, _, _) -> true),
             this::log,
-            () -> false,
+            () -> this.isOpeningSlots,
             () -> {});
 
+    private boolean isOpeningSlots;
+    private boolean isLarge = true;
+    private boolean takesATrickle;
+    private boolean hasNeededRelief;
     private double dueBytes;
     private double workedBytes;
     private long judgedBytes;
@@ -110,33 +115,57 @@ class OverloadTest {
         assertThat(refusals).isZero();
     }
 
-    @Test
-    void onlyALastingOverloadCallsForAnotherLeader() {
-        run(5, 2, 1);
-        run(8, 2, 12);
-        assertThat(proposer.isStrained()).isTrue();
-        assertThat(proposer.needsRelief()).isFalse();
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void noOverloadMakesASoundLeaderCallForAnother(boolean large) {
+        isLarge = large;
+        run(5, 5, 1);
+        run(90, 5, 30);
 
-        run(4, 2, 12);
-        assertThat(proposer.needsRelief()).isTrue();
+        assertThat(proposer.isStrained()).isTrue();
+        assertThat(hasNeededRelief).isFalse();
     }
 
     @Test
-    void aLeaderThatIsSlowWithLittleToDoCallsForAnotherAtOnce() {
+    void neitherDoSlowMomentsOfALargeShard() {
+        for (int moment = 0; moment < 5; moment++) {
+            run(20, 0, 0.5);
+            run(5, 5, 0.5);
+        }
+
+        assertThat(hasNeededRelief).isFalse();
+    }
+
+    @Test
+    void norDoesOpeningItsSlotsHoweverLongThatTakes() {
+        isOpeningSlots = true;
+        run(60, 0, 0.5);
+        isOpeningSlots = false;
+        run(10, 1, 0.5);
+
+        assertThat(hasNeededRelief).isFalse();
+    }
+
+    @ParameterizedTest(name = "it answers {0} MB a second of {1}, and takes only a trickle: {2}")
+    @CsvSource({"0, 0.1, false", "0, 6, false", "1, 6, false", "5, 1, true"})
+    void oneThatIsFarTooSlowForHalfAMinuteCallsForAnother(double speed, double offered, boolean trickle) {
+        run(5, 5, 1);
+        takesATrickle = trickle;
+        run(29, speed, offered);
+        assertThat(hasNeededRelief).isFalse();
+
+        run(10, speed, offered);
+        assertThat(hasNeededRelief).isTrue();
+    }
+
+    @Test
+    void aSmallShardWithLittleToDoCallsForAnotherAtOnce() {
+        isLarge = false;
         run(5, 2, 0.1);
         var _ = proposer.submit(BATCHES.getFirst());
         run(1.3, 0, 0);
 
-        assertThat(proposer.needsRelief()).isTrue();
-    }
-
-    @Test
-    void oneThatStopsUnderOverloadDoesNotWaitForTheOverloadToLast() {
-        run(5, 2, 1);
-        run(2, 2, 12);
-        run(2.5, 0, 12);
-
-        assertThat(proposer.needsRelief()).isTrue();
+        assertThat(hasNeededRelief).isTrue();
     }
 
     private static EventBatch batchOf(int events) {
@@ -156,6 +185,7 @@ class OverloadTest {
                 offer(batch);
             }
             proposer.lead(STANDING, ORDERS);
+            hasNeededRelief |= proposer.needsRelief(isLarge, takesATrickle);
         }
     }
 
