@@ -11,7 +11,14 @@ the longest of a probe of 100 events. Other work ran on the machine's other core
 which is about 20 million events, so all runs are short and the nodes' compilers were still busy. The runs used a script that can also
 slow, kill and restart nodes. `bench/run overload` measures the curve alone.
 
-RESULTS
+| Case | 5.0.0 | With these changes |
+|---|---|---|
+| Half of each core taken away, a million events a second offered for 45 s: goodput, in two alternate runs | 8,000 and 61,000 | 96,000 and 136,000 |
+| The same: judged | 142,000 and 175,000 | 148,000 and 199,000 |
+| The same: longest wait | 39 and 17 s | 6.7 and 6.5 s |
+| Five nodes, two with 40% of a core and three with 70%: goodput over 20 s, once | 381,000 | 318,000 |
+
+Goodput stays at about two thirds of what is judged. The faster shards run ahead until the clients' memory is full of the slowest one's events, which takes longer than these runs.
 
 ## Admission
 
@@ -70,4 +77,14 @@ A machine that loses power closes nothing, so that still takes the timer.
 
 ## The start
 
-START
+A kill of all three nodes at 200,000 events a second cost 30 to 33 s, with about 110 MB led by each.
+
+| Until, s | What had the core |
+|---|---|
+| 4 | The JVM's start |
+| 11 | The controller's gate and election. The compilers took over half of the core. |
+| 19 | The ledgers' replay and elections. Counters, which rank higher, took 40% of the core, and that is why shards lead so late. |
+| 25 to 33 | Opening slots. The slowest node had restarted half a minute before, and had 88 MB of effects to replay. |
+
+A node does not make its ahead-of-time cache by itself. Training takes two minutes and 1.5 GB. Before a start it would turn a restart after an update of Java into an outage, and beside a running
+node it would take memory that listeners were promised. The container image has the cache already.

@@ -63,7 +63,9 @@ final class Backlogs {
 
     /** How far this node's own backlogs hold that shard back, as of the last measurement. */
     double ownPressure(int shard) {
-        return Math.max(checkpointsPressure(), measured.getOrDefault(shard, CopyBacklog.NONE).pressure());
+        return Math.max(
+                checkpointsPressure(),
+                measured.getOrDefault(shard, CopyBacklog.NONE).pressure());
     }
 
     /** Twenty copies that are each within their own limit can be gigabytes behind together. */

@@ -118,7 +118,8 @@ final class Leads implements AutoCloseable {
                     copy.reconciler.shedIfShort(copy.shard);
                 }
                 double pressure = backlogs.ownPressure(copy.shard.id());
-                boolean needsRelief = copy.proposer.needsRelief(copy.machine.isLarge(), pressure > Throttle.PRESSURE_OF_A_TRICKLE);
+                boolean needsRelief =
+                        copy.proposer.needsRelief(copy.machine.isLarge(), pressure > Throttle.PRESSURE_OF_A_TRICKLE);
                 if (isColdWinner && takesEvents) {
                     copy.reconciler.deferToPreferred(copy.shard);
                 } else if (needsRelief || !takesEvents) {

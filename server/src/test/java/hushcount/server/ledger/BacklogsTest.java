@@ -62,7 +62,8 @@ class BacklogsTest {
                 new MemoryShares(4L << 30));
         backlogs.measure();
 
-        assertThat(IntStream.of(1, 2).filter(shard -> backlogs.ownPressure(shard) > 1)).containsExactly(2);
+        assertThat(IntStream.of(1, 2).filter(shard -> backlogs.ownPressure(shard) > 1))
+                .containsExactly(2);
     }
 
     private static Backlogs nodeWithCopies(int count) {

@@ -38,8 +38,8 @@ class OverloadTest {
     private static final Proposer.Orders ORDERS =
             new Proposer.Orders(T0, false, () -> completedFuture(false), 0, RULES, 0);
     private static final int TICKS_A_SECOND = 50;
-    private static final List<EventBatch> BATCHES = IntStream.of(500, 1000, 2000, 4000)
-            .mapToObj(OverloadTest::batchOf).toList();
+    private static final List<EventBatch> BATCHES =
+            IntStream.of(500, 1000, 2000, 4000).mapToObj(OverloadTest::batchOf).toList();
 
     private record Logged(List<EventBatch> batches, CompletableFuture<List<Verdicts>> verdicts) {
         int bytes() {
