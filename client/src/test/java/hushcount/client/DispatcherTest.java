@@ -86,6 +86,24 @@ class DispatcherTest {
     }
 
     @Test
+    void aLaneWithAMegabyteWaitingGathersNoLonger() {
+        Simulation sim = new Simulation(1, 3, 1, null);
+        sim.latencyMillis = _ -> 40;
+        // These widen the lane's window beyond the last submission.
+        for (int round = 0; round < 10; round++) {
+            sim.await(sim.send(50_000));
+        }
+        sim.run(200);
+        Submission first = sim.send(2_000);
+        sim.run(10);
+        Submission second = sim.send(50_000);
+        sim.await(first);
+        long answered = sim.now;
+        sim.await(second);
+        assertThat(sim.now - answered).isBetween(40L, 60L);
+    }
+
+    @Test
     void aSteadyStreamGoesInFewBatchesHoweverFastTheAnswersAre() {
         Simulation sim = new Simulation(1, 3, 1, null);
         for (int millis = 0; millis < 4800; millis += 5) {

@@ -17,11 +17,11 @@ public record LedgerLimits(
     private static final int LARGE_PROCESSORS = 8;
     private static final long LARGE_HEAP_BYTES = 3L << 30;
 
-    /** A little more than one slot. Each processor opens its own. */
-    private static final long QUICK_BYTES_A_PROCESSOR = 32 << 20;
+    /** About two slots, since each processor opens its own. */
+    private static final long QUICK_BYTES_A_PROCESSOR = 48 << 20;
 
-    /** Beyond this an opening waits for the disk, however many processors there are. */
-    private static final long MOST_QUICK_BYTES = 1 << 30;
+    /** However many processors there are, a disk needs a second or two for the files of so much; see journal/full-pipeline.md. */
+    private static final long MOST_QUICK_BYTES = 1536 << 20;
 
     /** With these, a few hundred events fill entries, write runs, make checkpoints and halve slots. */
     public static final LedgerLimits TINY = new LedgerLimits(

@@ -104,7 +104,8 @@ class FoundingTest {
     void aFewLargeMachinesLeadSeveralLedgerShardsEachAlsoAfterAnAbandonedDay() throws IOException {
         assertThat(firstLedgers(3, null)).containsExactly(6, 6);
         assertThat(firstLedgers(5, null)).containsExactly(10, 10);
-        assertThat(firstLedgers(7, null)).containsExactly(7, 7);
+        assertThat(firstLedgers(12, null)).containsExactly(24, 24);
+        assertThat(firstLedgers(49, null)).containsExactly(49, 49);
         assertThat(firstLedgers(3, NOW)).as("on the test clock").containsExactly(3, 3);
     }
 

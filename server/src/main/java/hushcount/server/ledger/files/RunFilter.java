@@ -60,15 +60,34 @@ final class RunFilter {
     /** The numbers of the stretches that hold any of those fingerprints. One pass serves however many there are. */
     BitSet stretchesWith(BitSet wanted) {
         var stretches = new BitSet(stretchCount);
+        int lowest = wanted.nextSetBit(0);
+        boolean isAlone = lowest == wanted.length() - 1;
         for (int stretch = 0; stretch < stretchCount; stretch++) {
-            for (int number = firstEffects[stretch], end = firstEffects[stretch + 1]; number < end; number++) {
-                if (wanted.get(fingerprints[number])) {
-                    stretches.set(stretch);
-                    break;
-                }
+            int from = firstEffects[stretch];
+            int to = firstEffects[stretch + 1];
+            if (isAlone ? has(lowest, from, to) : hasAnyOf(wanted, from, to)) {
+                stretches.set(stretch);
             }
         }
         return stretches;
+    }
+
+    /** For a new id that a slot's filter took for a known one, which is the usual look-up. The loop has no branch. */
+    private boolean has(int wanted, int from, int to) {
+        int signs = 0;
+        for (int number = from; number < to; number++) {
+            signs |= (fingerprints[number] ^ wanted) - 1;
+        }
+        return signs < 0;
+    }
+
+    private boolean hasAnyOf(BitSet wanted, int from, int to) {
+        for (int number = from; number < to; number++) {
+            if (wanted.get(fingerprints[number])) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** In bytes from the first effect. For the stretch after the last it is the end of all. */
