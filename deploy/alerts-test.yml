@@ -71,7 +71,7 @@ tests:
         exp_alerts:
           - exp_labels: { severity: warning }
             exp_annotations:
-              summary: The object store is over five minutes behind. After a power cut, releases would wait for it.
+              summary: The object store is over five minutes behind. A restore would lack the newest minutes or settings.
               remedy: Run 'hushcount status', which gives the store's answer.
   # One source stops after 40 minutes, one goes on, and one uploads a single file.
   - interval: 1m

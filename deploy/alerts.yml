@@ -136,7 +136,7 @@ groups:
         expr: max without (instance, part) (hushcount_store_behind_seconds{part!="closed_days"}) > 300
         labels: { severity: warning }
         annotations:
-          summary: The object store is over five minutes behind. After a power cut, releases would wait for it.
+          summary: The object store is over five minutes behind. A restore would lack the newest minutes or settings.
           remedy: Run 'hushcount status', which gives the store's answer.
       - alert: ClosedDayNotBackedUp
         expr: max without (instance, part) (hushcount_store_behind_seconds{part="closed_days"}) > 3600

@@ -52,18 +52,23 @@ class Retries(unittest.TestCase):
     def client(self, *answers: tuple[int, object], patience: float = 3600) -> hushcount.Client:
         return hushcount.Client(f"http://{self.serve(*answers)}", "token", patience=patience)
 
-    def serve(self, *answers: tuple[int, object], names: str = "", tls: ssl.SSLContext | None = None) -> str:
+    def serve(
+        self, *answers: tuple[int, object], names: str = "", tls: ssl.SSLContext | None = None, run: str = ""
+    ) -> str:
         bodies: list[list[bytes]] = []
         self.bodies = bodies
 
         class Scripted(BaseHTTPRequestHandler):
             def do_POST(self) -> None:
                 status, body = answers[len(bodies)]
+                if self.headers.get("Hushcount-Run", run) != run:
+                    status, body = 503, {}
                 bodies.append(self.rfile.read(int(self.headers["Content-Length"])).splitlines())
                 self.send_response_only(status)
                 self.send_header("Content-Type", "application/json")
                 if names:
                     self.send_header("Hushcount-Nodes", names)
+                    self.send_header("Hushcount-Run", run)
                 self.end_headers()
                 self.wfile.write(json.dumps(body).encode())
 
@@ -154,6 +159,13 @@ class Retries(unittest.TestCase):
         client = hushcount.Client(f"http://{given}", "token")
 
         self.assertEqual([len(client.counts({"track": "t"})) for _ in range(2)], [0, 1])
+
+    def test_a_rehearsals_events_do_not_go_on_at_the_live_nodes(self) -> None:
+        live = self.serve((200, results("counted")), run="1")
+        trial = self.serve((200, results("late")), (503, {}), (200, results("late")), names=live, run="2")
+        client = hushcount.Client(f"http://{trial}", "token")
+
+        self.assertEqual([client.send(EVENTS[:1])[0].status for _ in range(2)], ["late", "late"])
 
     def test_a_proxy_is_asked_again_after_one_node_that_is_out_of_reach(self) -> None:
         counted = (200, results("counted"))

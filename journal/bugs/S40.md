@@ -29,3 +29,6 @@ One disk would then hold all that is acknowledged, which is worse. What was kept
 
 **Tests.** `ControllerBackupTest.aReplacedFirstNodeStaysRevokedThroughEveryLossUntilItHasLeftAgain`, `aRemovedNodeThatTheClusterCanDoWithoutIsDrainedByTheRestore` and `soIsAReplacedOneAsLongAsThreeNodesStay`,
 and `TotalLossIT.aFirstNodeThatHadBeenReplacedIsNamedUntilItIsReplacedAgain`. The last has a thief's open connection refused, and `PeerNetworkTest` the change of certificate.
+
+**In 6.0.0** the marks also end operators' tokens, except the last that never expires (`RevocationMarksTest`). Ending that one too would let `abandon-day`, given with `ca.key` before a restore, leave a cluster that nobody can operate.
+Refusing every token during a halt was weighed again and not built: moved folders halt a cluster too, and all reads of published minutes would stop until an operator acts.

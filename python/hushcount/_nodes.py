@@ -84,6 +84,8 @@ class Nodes:
         self._lock = threading.Lock()
         # The one that failed last comes last. The list is replaced and never changed, so reading it takes no lock.
         self._in_turn = self._given
+        # Which run of the cluster a proxy stands for. A rehearsal names the live nodes, which refuse its run.
+        self._run: str | None = None
 
     def tries(self) -> Iterator[None]:
         """Yields for each try, with growing pauses between them, until the patience has run out."""
@@ -154,10 +156,14 @@ class Nodes:
                 "Content-Type": content_type,
                 "Hushcount-Dialled": url.netloc,
             }
+            if (run := self._run) and url not in self._given:
+                headers["Hushcount-Run"] = run
             _write(connection, url.path.rstrip("/") + path, body, headers)
             response = connection.getresponse()
             # A node that refuses may be cut off, and know only of nodes that are long gone.
             if response.status // 100 == 2 and "Hushcount-Nodes" in response.headers:
+                if url in self._given:
+                    self._run = response.headers["Hushcount-Run"]
                 self._learn(url, response.headers["Hushcount-Nodes"])
             if "json" not in response.headers.get_content_type():
                 return Answer(response.status, {"detail": "this is not a hushcount answer"})

@@ -16,6 +16,7 @@ final class KnownNodes {
     private final List<URI> given;
     private final SequencedSet<URI> inTurn;
     private final boolean learns;
+    private Optional<String> run = Optional.empty();
 
     KnownNodes(List<URI> given) {
         this(given, true);
@@ -53,6 +54,11 @@ final class KnownNodes {
         }
     }
 
+    /** The value of {@link OtherNodes#RUN} for a request to that node. */
+    synchronized Optional<String> runExpectedOf(URI node) {
+        return run.filter(_ -> !given.contains(node));
+    }
+
     /** Only from a success: a node that refuses may be cut off, and know only of nodes that are long gone. */
     synchronized void learnFrom(URI asked, HttpResponse<?> answer) {
         Optional<String> addresses = answer.headers().firstValue(OtherNodes.NODES);
@@ -63,6 +69,9 @@ final class KnownNodes {
                     .toList();
             inTurn.removeIf(node -> !node.equals(asked) && !given.contains(node) && !named.contains(node));
             inTurn.addAll(named);
+            if (given.contains(asked)) {
+                run = answer.headers().firstValue(OtherNodes.RUN);
+            }
         }
     }
 

@@ -1,5 +1,6 @@
 package hushcount.cli.api;
 
+import java.util.concurrent.CopyOnWriteArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
@@ -60,6 +61,33 @@ class KnownNodesTest {
             assertThat(api.get("/v1/top").headers().firstValue(OtherNodes.NODES))
                     .contains(named);
         }
+    }
+
+    @Test
+    void onlyTheNodesThatAProxyNamedAreToldItsRun() throws IOException {
+        HttpsServer node = start(OWN_HOST, "");
+        HttpsServer proxy = start(OWN_HOST, "");
+        List<String> told = new CopyOnWriteArrayList<>();
+        proxy.createContext("/run", exchange -> {
+            try (exchange) {
+                exchange.getResponseHeaders().add(OtherNodes.NODES, addressOf(node));
+                exchange.getResponseHeaders().add(OtherNodes.RUN, "7");
+                exchange.sendResponseHeaders(200, -1);
+            }
+        });
+        for (HttpsServer server : List.of(proxy, node)) {
+            server.createContext("/away", exchange -> {
+                try (exchange) {
+                    told.add(String.valueOf(exchange.getRequestHeaders().getFirst(OtherNodes.RUN)));
+                    exchange.sendResponseHeaders(told.size() < 3 ? 503 : 200, -1);
+                }
+            });
+        }
+        Api api = api(proxy);
+        assertThat(api.get("/run").status()).isEqualTo(200);
+        assertThat(api.read("/away").status()).isEqualTo(200);
+
+        assertThat(told).containsExactly("null", "7", "null");
     }
 
     @Test

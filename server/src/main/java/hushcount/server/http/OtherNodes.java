@@ -1,5 +1,9 @@
 package hushcount.server.http;
 
+import org.jspecify.annotations.Nullable;
+import hushcount.server.view.View;
+import hushcount.server.admin.Refusal;
+import java.util.Map;
 import hushcount.server.identity.NodeAddress;
 import hushcount.server.identity.Role;
 import java.util.List;
@@ -15,21 +19,49 @@ public final class OtherNodes {
     /** The answer's header: a few nodes' {@code HOST:PORT}, apart by commas. */
     public static final String NODES = "Hushcount-Nodes";
 
+    /**
+     * A header that comes with the nodes for a caller behind a proxy, who repeats it to those nodes. A rehearsal has the live nodes'
+     * addresses, keys and tokens, so only this keeps its producers from going on at the live cluster.
+     */
+    public static final String RUN = "Hushcount-Run";
+
     /** A caller that is cut off waits for each in turn. */
     private static final int MOST_NAMED = 8;
 
     private OtherNodes() {}
 
     /**
+     * The headers of an answer. Throws {@link Refusal} if another run of the cluster has sent the caller here.
+     *
+     * @param expectedRun the request's {@link #RUN}
+     */
+    static Map<String, String> headersFor(View view, String dialled, @Nullable String expectedRun, Role caller) {
+        // A rehearsal stays halted until it gets ledgers of its own, which begin at another minute than the live ones.
+        String run = Integer.toString(view.topology().origin().firstMinute());
+        if (expectedRun != null && !expectedRun.equals(run)) {
+            throw new Refusal(503, "Another run of this cluster has named this node. Ask the address that you were given.");
+        }
+        List<NodeAddress> nodes = view.topology().roster().nodes();
+        boolean isDirect = isANode(nodes, dialled);
+        return toName(nodes, dialled, caller)
+                .filter(_ -> isDirect || !view.progress().halted())
+                .map(named -> isDirect ? Map.of(NODES, named) : Map.of(NODES, named, RUN, run))
+                .orElse(Map.of());
+    }
+
+    private static boolean isANode(List<NodeAddress> nodes, String dialled) {
+        String direct = dialled.replaceFirst("^localhost:", "127.0.0.1:");
+        return nodes.stream()
+                .map(NodeAddress::authority)
+                .anyMatch(address -> address.equalsIgnoreCase(dialled) || address.equals(direct));
+    }
+
+    /**
      * Nothing for a caller behind a proxy, who need not know the nodes and may not reach them. Producers are told anyway, as
      * their route names the nodes too, but not of nodes on loopback: on the producer's machine, those addresses may be another cluster's.
      */
     static Optional<String> toName(List<NodeAddress> nodes, String dialled, Role caller) {
-        String direct = dialled.replaceFirst("^localhost:", "127.0.0.1:");
-        boolean dialledANode = nodes.stream()
-                .map(NodeAddress::authority)
-                .anyMatch(address -> address.equalsIgnoreCase(dialled) || address.equals(direct));
-        if (!dialledANode
+        if (!isANode(nodes, dialled)
                 && (caller != Role.INGEST
                         || nodes.stream().map(NodeAddress::host).anyMatch(NodeAddress::isLoopback))) {
             return Optional.empty();

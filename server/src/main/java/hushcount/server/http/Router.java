@@ -201,8 +201,8 @@ final class Router extends Handler.Abstract {
         String dialled = request.getHeaders().get(OtherNodes.DIALLED);
         View view = views.current();
         if (dialled != null && view != null) {
-            OtherNodes.toName(view.topology().roster().nodes(), dialled, token.role())
-                    .ifPresent(nodes -> reply.header(OtherNodes.NODES, nodes));
+            OtherNodes.headersFor(view, dialled, request.getHeaders().get(OtherNodes.RUN), token.role())
+                    .forEach(reply::header);
         }
     }
 

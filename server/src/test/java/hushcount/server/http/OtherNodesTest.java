@@ -1,5 +1,12 @@
 package hushcount.server.http;
 
+import hushcount.server.view.Roster;
+import hushcount.server.view.Progress;
+import hushcount.server.control.state.ControllerState;
+import hushcount.server.control.release.Calendar;
+import hushcount.server.control.PaperCluster;
+import hushcount.formats.Minutes;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.server.identity.NodeAddress;
@@ -29,6 +36,28 @@ class OtherNodesTest {
 
         assertThat(OtherNodes.toName(local, "127.0.0.1:9000", Role.INGEST)).isEmpty();
         assertThat(OtherNodes.toName(local, "localhost:7700", Role.INGEST)).contains("127.0.0.1:7700");
+    }
+
+    @Test
+    void theLiveNodesRefuseAProducerThatARehearsalHasNamedThemTo() {
+        ControllerState made = new PaperCluster(3, 0).state;
+        Roster first = made.topology().roster();
+        List<NodeAddress> nodes = first.nodes().stream()
+                .map(node -> new NodeAddress(node.id(), "host-" + node.id(), 7700, ""))
+                .toList();
+        ControllerState live = made.withNext(new Roster(first.version(), nodes, first.controller()));
+        ControllerState halted = live.with(live.progress().with(Progress.Hold.COPIED));
+        ControllerState trial = Calendar.abandon(halted, Minutes.day(PaperCluster.FIRST_MINUTE), nodes);
+
+        assertThat(OtherNodes.headersFor(halted.view(), "proxy:443", null, Role.INGEST)).isEmpty();
+        assertThatThrownBy(() -> OtherNodes.headersFor(live.view(), "host-n1:7700", runOf(trial), Role.INGEST))
+                .hasMessageContaining("Another run");
+        assertThat(OtherNodes.headersFor(live.view(), "host-n1:7700", runOf(live), Role.INGEST))
+                .containsOnlyKeys(OtherNodes.NODES);
+    }
+
+    private static String runOf(ControllerState state) {
+        return OtherNodes.headersFor(state.view(), "proxy:443", null, Role.INGEST).get(OtherNodes.RUN);
     }
 
     @Test

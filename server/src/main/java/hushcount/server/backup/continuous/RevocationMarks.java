@@ -1,5 +1,7 @@
 package hushcount.server.backup.continuous;
 
+import java.util.stream.Collectors;
+import java.util.ArrayList;
 import hushcount.server.bucket.Bucket;
 import hushcount.server.control.state.ControllerState;
 import hushcount.server.control.state.Revocations;
@@ -26,13 +28,17 @@ record RevocationMarks(Genesis genesis) {
         }
     }
 
-    /** Operators' tokens are left to the restore, which takes one, and which alone can bring their successors back. */
+    /** The last operator token that never expires is left to the restore, which alone can bring its successor back. */
     List<Token> revivedAmong(List<Token> tokens, Bucket bucket) throws IOException {
         Set<String> marked = bucket.list(FOLDER).keySet();
-        return tokens.stream()
-                .filter(token ->
-                        token.role() != Role.OPERATOR && marked.contains(nameOf(Revocations.fingerprint(token))))
-                .toList();
+        List<Token> revived = tokens.stream()
+                .filter(token -> marked.contains(nameOf(Revocations.fingerprint(token))))
+                .collect(Collectors.toCollection(ArrayList::new));
+        List<Token> lasting = tokens.stream().filter(Token::operatesForEver).toList();
+        if (!lasting.isEmpty() && revived.containsAll(lasting)) {
+            revived.remove(lasting.getLast());
+        }
+        return revived;
     }
 
     private String nameOf(String fingerprint) {
