@@ -1,6 +1,6 @@
 # L219: even a store misses some rollbacks
 
-**Found by** a model that read the manual against the promises. It is open.
+**Found by** a model that read the manual against the promises. 6.0.0 takes the first option below, so only the open minute's events are still lost: see [the design](../marks-before-releases.md).
 
 **Cause.** A release does not wait for its mark in the store, and events have none. So disks that go back by less than the store has heard look like a power cut.
 
@@ -9,11 +9,11 @@ the cluster publishes on, and the images are put back. Both now start with the s
 
 | Option | Verdict |
 |---|---|
-| Publish only once the store has the mark | Removes the second run, but every outage of the store stops the releases. The manual promises the opposite, and `ObjectStoreIT.aSilentStoreHoldsReleasesBackOnlyAfterAPowerCut` holds it. |
+| Publish only once the store has the mark | Removes the second run, but every outage of the store stops the releases. The manual of 5.0.0 promised the opposite. |
 | Wait for the mark only while the store answers | Leaves the second run as it is. The mark is already sent when a release is agreed, before anyone can read it. |
 | Let the store grant minutes ahead, and halt on a start that finds some unused | Halts the first run too, so every power cut costs a day. |
 | Note on the disks that the store is behind | The note goes back with them. |
 
 No option helps the open minute's events, short of writing each batch to the store. What limits the harm is the new salt: a second release costs a second budget, and shows no exact difference.
 
-**Test.** `ControllerLeaderTest.norDoTheyIfTheStoreHadYetToHearOfTheMinute`, which is expected to fail.
+**Test.** `ControllerLeaderTest.withAStoreTheyHaltTheCluster` and `noReleaseIsPublishedBeforeTheStoreHasItsMark`.

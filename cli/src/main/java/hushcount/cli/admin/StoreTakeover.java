@@ -25,7 +25,12 @@ record StoreTakeover(Api api) {
                     "the cluster knows of no other writer of its store's folder. 'hushcount status' says whether it backs up.");
         }
         api.admin(new AdminRequest.TakeOverStore(other));
-        if (await(FOR_CLAIM, status -> status.otherStoreWriter() == null).otherStoreWriter() != null) {
+        // Each part of the backup finds out by itself, and until then its problem still asks for this order.
+        Status after = await(
+                FOR_CLAIM,
+                status -> !status.needsStoreTakeover()
+                        && status.problems().stream().noneMatch(problem -> problem.contains("take-over-store")));
+        if (after.needsStoreTakeover()) {
             throw new Failure("the order stands, but the store does not show it yet. 'hushcount status' says why.");
         }
         System.out.println("The cluster backs up into its store's folder, and no other does.");

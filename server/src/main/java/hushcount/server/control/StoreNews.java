@@ -33,6 +33,6 @@ public interface StoreNews extends MarkWait.Marker {
 
     Status addTo(Status status);
 
-    /** Throws {@link Refusal} unless that store is known to have those days whole. It must not block. */
+    /** Throws {@link Refusal} unless that store answers, and has those days whole. It must not block. */
     void requireDaysIn(StoreAddress next, List<Day> days);
 }

@@ -144,6 +144,7 @@ class ObjectStoreIT {
             drill.playUntil("the first day has left", _ -> archivesOfFirstDay(drill) == 0);
             apply(drill, "").failsWith("Only the object store has");
             apply(drill, store.settings().replace("/prod", "/other")).failsWith("lacks 2026-03-05");
+            apply(drill, store.settings().replace("//backups", "//mistyped")).failsWith("must answer");
 
             drill.assertUnchanged();
             assertThat(archivesOfFirstDay(drill)).isPositive();
@@ -440,6 +441,7 @@ class ObjectStoreIT {
             assertThat(store.names("writers/")).hasSize(1);
 
             operator(drill, "recover", "--confirm=take-over-store").ok();
+            assertThat(drill.run("status").out()).doesNotContain("take-over-store");
             drill.run("admin", "token", "revoke", "ingest").ok();
         }
     }

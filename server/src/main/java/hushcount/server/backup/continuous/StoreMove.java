@@ -51,7 +51,7 @@ final class StoreMove {
             search = null;
             throw new Refusal(409, objection.get());
         }
-        throw new Refusal(503, "The new store.url is being searched for the days that the nodes lack. Ask again.");
+        throw new Refusal(503, "The new store.url is being checked. Ask again.");
     }
 
     private boolean answers(Search done, StoreAddress next, List<Day> days) {
@@ -77,7 +77,7 @@ final class StoreMove {
             }
             return Optional.empty();
         } catch (IOException e) {
-            return Optional.of("The nodes lack some days, and the new store.url cannot be searched for them: "
+            return Optional.of("The new store.url must answer, since releases will wait for it: "
                     + e.getMessage() + ".");
         }
     }

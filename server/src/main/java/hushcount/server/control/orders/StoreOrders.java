@@ -145,15 +145,15 @@ public record StoreOrders(ControllerState state, NodeReports nodeReports) {
         }
     }
 
-    /** Another store may take its place only with every day that the nodes lack, also one that is on its way back to them. */
-    public void requireMoveKeepsEveryDay(Settings next, BiConsumer<StoreAddress, List<Day>> requireDaysIn) {
+    /**
+     * A new store must answer, since releases will wait for it. It may take another's place only with every day that the nodes lack, also
+     * one that is on its way back to them.
+     */
+    public void requireFitStore(Settings next, BiConsumer<StoreAddress, List<Day>> requireDaysIn) {
         StoreSettings from = state.schedule().store();
         StoreSettings to = next.store();
-        if (from != null && to != null && !from.address().equals(to.address())) {
-            List<Day> lacked = daysThatTheNodesLack();
-            if (!lacked.isEmpty()) {
-                requireDaysIn.accept(to.address(), lacked);
-            }
+        if (to != null && (from == null || !from.address().equals(to.address()))) {
+            requireDaysIn.accept(to.address(), from == null ? List.of() : daysThatTheNodesLack());
         }
     }
 

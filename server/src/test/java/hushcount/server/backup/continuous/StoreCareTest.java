@@ -193,6 +193,14 @@ class StoreCareTest {
     }
 
     @Test
+    void aNewStoreMustAnswerAlsoIfTheNodesHaveEveryDay() {
+        MemoryBucket next = new MemoryBucket();
+        assertThat(StoreMove.objectionTo(next, List.of())).isEmpty();
+        next.failAfter(0);
+        assertThat(StoreMove.objectionTo(next, List.of()).orElseThrow()).contains("must answer");
+    }
+
+    @Test
     void aMoveIsAskedForAgainUntilTheSearchEndsAndAMendedCopyIsSearchedAgain() throws IOException {
         first.publishThrough(Minutes.firstOf(DAY + 1));
         first.backUp();

@@ -110,7 +110,7 @@ class StoreOrdersTest {
 
     private List<Integer> daysThatAMoveRequires() {
         List<Day> required = new ArrayList<>();
-        orders().requireMoveKeepsEveryDay(
+        orders().requireFitStore(
                         SettingsToml.parse(STORE.replace("counts", "other")), (_, days) -> required.addAll(days));
         return required.stream().map(Day::number).toList();
     }
