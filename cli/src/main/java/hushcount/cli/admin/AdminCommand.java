@@ -238,10 +238,11 @@ public final class AdminCommand {
 
     @Command(
             name = "skip-store-check",
-            header = "Publish again after a restart, although the object store does not answer.",
+            header = "Publish again, although the object store does not answer.",
             description =
                     "Only the store can tell a power cut from disks that were put back. Run this only if no disk or machine"
-                            + " was put back from a snapshot. Otherwise minutes are published again, under a second budget.")
+                            + " was put back from a snapshot. Otherwise minutes are published again, under a second budget."
+                            + " It holds until the store answers, or the controller gets a new leader.")
     void skipStoreCheck() throws IOException {
         request(new AdminRequest.SkipStoreCheck());
         System.out.println("The cluster goes on without the store's word.");

@@ -358,10 +358,11 @@ public final class Api {
         SequencedMap<URI, IOException> untrusted = new LinkedHashMap<>();
         for (boolean isFirst = true; !untried.isEmpty(); isFirst = false) {
             URI url = untried.removeFirst();
-            request.uri(NodeUrls.at(url, path)).setHeader(OtherNodes.DIALLED, url.getHost() + ":" + url.getPort());
+            HttpRequest.Builder addressed = request.copy().uri(NodeUrls.at(url, path)).setHeader(OtherNodes.DIALLED, url.getHost() + ":" + url.getPort());
+            nodes.runExpectedOf(url).ifPresent(run -> addressed.setHeader(OtherNodes.RUN, run));
             try {
                 Optional<HttpResponse<InputStream>> response =
-                        watch.send(request.build(), mayRepeat ? List.copyOf(untried) : List.of());
+                        watch.send(addressed.build(), mayRepeat ? List.copyOf(untried) : List.of());
                 if (response.isPresent()) {
                     nodes.learnFrom(url, response.get());
                     if (asksToRetry(response.get().statusCode())) {
