@@ -358,7 +358,9 @@ public final class Api {
         SequencedMap<URI, IOException> untrusted = new LinkedHashMap<>();
         for (boolean isFirst = true; !untried.isEmpty(); isFirst = false) {
             URI url = untried.removeFirst();
-            HttpRequest.Builder addressed = request.copy().uri(NodeUrls.at(url, path)).setHeader(OtherNodes.DIALLED, url.getHost() + ":" + url.getPort());
+            HttpRequest.Builder addressed = request.copy()
+                    .uri(NodeUrls.at(url, path))
+                    .setHeader(OtherNodes.DIALLED, url.getHost() + ":" + url.getPort());
             nodes.runExpectedOf(url).ifPresent(run -> addressed.setHeader(OtherNodes.RUN, run));
             try {
                 Optional<HttpResponse<InputStream>> response =

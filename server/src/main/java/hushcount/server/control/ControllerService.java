@@ -333,8 +333,7 @@ public final class ControllerService implements AutoCloseable {
             }
             Administration.Decision decision = Auditing.decide(admin, order.request());
             if (order.request() instanceof AdminRequest.ApplyConfig(Settings next)) {
-                new StoreOrders(admin.state(), admin.nodeReports())
-                        .requireFitStore(next, storeNews::requireDaysIn);
+                new StoreOrders(admin.state(), admin.nodeReports()).requireFitStore(next, storeNews::requireDaysIn);
             }
             return decision.answer() instanceof Trouble found
                     ? new Administration.Decision(decision.next(), null, completed(found, leader))

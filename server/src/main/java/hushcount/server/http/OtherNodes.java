@@ -1,15 +1,15 @@
 package hushcount.server.http;
 
-import org.jspecify.annotations.Nullable;
-import hushcount.server.view.View;
 import hushcount.server.admin.Refusal;
-import java.util.Map;
 import hushcount.server.identity.NodeAddress;
 import hushcount.server.identity.Role;
+import hushcount.server.view.View;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Tells a caller whom else it can ask, so that it outlives the node that it was pointed at. */
 public final class OtherNodes {
@@ -39,7 +39,8 @@ public final class OtherNodes {
         // A rehearsal stays halted until it gets ledgers of its own, which begin at another minute than the live ones.
         String run = Integer.toString(view.topology().origin().firstMinute());
         if (expectedRun != null && !expectedRun.equals(run)) {
-            throw new Refusal(503, "Another run of this cluster has named this node. Ask the address that you were given.");
+            throw new Refusal(
+                    503, "Another run of this cluster has named this node. Ask the address that you were given.");
         }
         List<NodeAddress> nodes = view.topology().roster().nodes();
         boolean isDirect = isANode(nodes, dialled);

@@ -1,16 +1,16 @@
 package hushcount.server.http;
 
-import hushcount.server.view.Roster;
-import hushcount.server.view.Progress;
-import hushcount.server.control.state.ControllerState;
-import hushcount.server.control.release.Calendar;
-import hushcount.server.control.PaperCluster;
-import hushcount.formats.Minutes;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import hushcount.formats.Minutes;
+import hushcount.server.control.PaperCluster;
+import hushcount.server.control.release.Calendar;
+import hushcount.server.control.state.ControllerState;
 import hushcount.server.identity.NodeAddress;
 import hushcount.server.identity.Role;
+import hushcount.server.view.Progress;
+import hushcount.server.view.Roster;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -49,7 +49,8 @@ class OtherNodesTest {
         ControllerState halted = live.with(live.progress().with(Progress.Hold.COPIED));
         ControllerState trial = Calendar.abandon(halted, Minutes.day(PaperCluster.FIRST_MINUTE), nodes);
 
-        assertThat(OtherNodes.headersFor(halted.view(), "proxy:443", null, Role.INGEST)).isEmpty();
+        assertThat(OtherNodes.headersFor(halted.view(), "proxy:443", null, Role.INGEST))
+                .isEmpty();
         assertThatThrownBy(() -> OtherNodes.headersFor(live.view(), "host-n1:7700", runOf(trial), Role.INGEST))
                 .hasMessageContaining("Another run");
         assertThat(OtherNodes.headersFor(live.view(), "host-n1:7700", runOf(live), Role.INGEST))
@@ -57,7 +58,8 @@ class OtherNodesTest {
     }
 
     private static String runOf(ControllerState state) {
-        return OtherNodes.headersFor(state.view(), "proxy:443", null, Role.INGEST).get(OtherNodes.RUN);
+        return OtherNodes.headersFor(state.view(), "proxy:443", null, Role.INGEST)
+                .get(OtherNodes.RUN);
     }
 
     @Test

@@ -1,16 +1,15 @@
 package hushcount.server.backup.continuous;
 
-import java.util.stream.Collectors;
-import java.util.ArrayList;
 import hushcount.server.bucket.Bucket;
 import hushcount.server.control.state.ControllerState;
 import hushcount.server.control.state.Revocations;
 import hushcount.server.identity.Genesis;
-import hushcount.server.identity.Role;
 import hushcount.server.identity.Token;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * The store's record of revoked tokens: an empty object for each, named by a hash with the cluster's secret. Unlike the controller's

@@ -77,8 +77,8 @@ final class StoreMove {
             }
             return Optional.empty();
         } catch (IOException e) {
-            return Optional.of("The new store.url must answer, since releases will wait for it: "
-                    + e.getMessage() + ".");
+            return Optional.of(
+                    "The new store.url must answer, since releases will wait for it: " + e.getMessage() + ".");
         }
     }
 }
