@@ -28,3 +28,5 @@ An event also takes more processor time than in 3.0.0, since three copies check,
 **Not chosen.** Several lanes for one shard in the client would leave its one judging thread half busy or more. Sending as soon as 1 MiB waits was in the three runs with the first fix, and changes nothing in a backlog.
 
 **Tests.** `OutboxTest.snapshotsReadOneOlderFileInAMinuteAndSoAllInTurn`, `FoundingTest.aFewLargeMachinesLeadSeveralLedgerShardsEachAlsoAfterAnAbandonedDay`. `EffectPackerTest`, `HeldRowsTest` and `WaitingSnapshotTest` cover the last change. `WrittenBytesTest` shows what is left.
+
+**In 6.0.0.** The bytes are the same, so this stays open. With the nodes' files in memory the same machine holds the rate, which shows that only the disk is left; see [full-pipeline.md](../full-pipeline.md).

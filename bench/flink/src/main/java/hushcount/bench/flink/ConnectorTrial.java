@@ -110,19 +110,26 @@ Window window = Window.measure(driver, workload, ours);
             long unread = produced - topic.committedByConnector();
             boolean caughtUp = Deadline.after(PATIENCE).await(() -> topic.committedByConnector() == produced);
             long counted = 0;
+            long duplicates = 0;
             for (Process connector : connectors) {
                 connector.toHandle().destroy();
                 JsonNode totals = Json.MAPPER.readTree(connector.getInputStream());
                 counted += totals.required("counted").asLong();
+                duplicates += totals.required("duplicate").asLong();
             }
-            if (!caughtUp || counted != produced) {
-                throw new Failure("of %,d events the cluster counted %,d".formatted(produced, counted));
+            // After a stall, an event whose first answer was lost is known only as a duplicate.
+            if (!caughtUp || counted > produced || counted + duplicates < produced) {
+                throw new Failure("of %,d events the cluster counted %,d and took %,d for duplicates"
+                        .formatted(produced, counted, duplicates));
             }
             // The producer may be seconds ahead of what the measured minutes have paid for.
-long judged = doneAtEnd.join() - doneAtStart.join();
+            long judged = doneAtEnd.join() - doneAtStart.join();
             window.figures()
                     .put("events_per_cpu_s", judged / (window.serverCpu().toNanos() / 1e9))
-                    .put("acknowledged_per_s", window.score().perSecond(judged)).put("unread_at_end", unread)
+                    .put("acknowledged_per_s", window.score().perSecond(judged))
+                    .put("unread_at_end", unread)
+                    .put("not_reported_as_counted", produced - counted)
+                    .put("duplicates", duplicates)
                     .put("max_lag_s", Collections.max(lags.seconds()))
                     .print();
         }
