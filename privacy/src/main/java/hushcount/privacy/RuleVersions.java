@@ -96,6 +96,11 @@ public record RuleVersions(int capRule, int estimator) {
         return estimator >= 6;
     }
 
+    /** The first five estimators read a group's day span by span even if its tallies are exactly 0, as only those without noise are. */
+    public boolean skipsEmptyGroups() {
+        return estimator >= 6;
+    }
+
     /** Under the first cap rule, ledgers remember all of a listener's day, whatever the caps. */
     boolean boundsState() {
         return capRule >= 2;

@@ -113,6 +113,11 @@ public final class TallyReader {
     private final @Nullable TallyReader ofAll;
     private final Map<Integer, Belief[]> tiersByMinute = new HashMap<>();
 
+    /** Variances, by both minutes of a change. All groups have the same, so they share the map that everyone's reader keeps for them. */
+    private final Map<Integer, Double> noisesOfChanges;
+
+    private final Map<Integer, Double> noisesOfGroups;
+
     /** Reads a group's tallies beside everyone's, which are {@code ofAll}, or everyone's if that is null. */
     public TallyReader(
             Calibration calibration,
@@ -125,6 +130,8 @@ public final class TallyReader {
         this.tallyIndex = tallyIndex;
         this.published = published;
         this.ofAll = ofAll;
+        noisesOfGroups = ofAll == null ? new HashMap<>() : ofAll.noisesOfGroups;
+        noisesOfChanges = ofAll == null ? new HashMap<>() : noisesOfGroups;
     }
 
     public static Belief quotient(double top, long bottom, double noise, double topNoiseFactor) {
@@ -137,6 +144,12 @@ public final class TallyReader {
 
     public double scale() {
         return calibration.scale(tallyIndex);
+    }
+
+    /** Whether no event was sampled by this minute, and no noise says otherwise. Older estimators are not to know. */
+    public boolean isEmpty(int minute) {
+        return calibration.versions().skipsEmptyGroups()
+                && IntStream.range(0, rule.tiers()).allMatch(tier -> value(tier, minute) == 0);
     }
 
     public long counted(int minute) {
@@ -179,7 +192,8 @@ public final class TallyReader {
         if (since == MIDNIGHT) {
             return through(minute);
         }
-        double noise = square(calibration.stddevOfChange(tallyIndex, since, minute));
+        double noise = noisesOfChanges.computeIfAbsent(
+                since * Tree.MINUTES + minute, _ -> square(calibration.stddevOfChange(tallyIndex, since, minute)));
         double part = (minute - since) / (minute + 1.0);
         Belief[] tiers = new Belief[rule.tiers()];
         for (int tier = 0; tier < tiers.length; tier++) {

@@ -61,6 +61,15 @@ class IncompleteFiguresTest extends WithStagedNode {
     }
 
     @Test
+    void aRatioIsMarkedIfEitherOfItsFiguresIs() throws Exception {
+        reportTheLoss();
+        String ratio = "/v1/ratio?track=hit&region=US&over.region=DE";
+        assertThat(node.get(ratio).json().required("incomplete").asBoolean()).isTrue();
+        assertThat(node.get(ratio + "&since=1h").json().required("incomplete").asBoolean())
+                .isFalse();
+    }
+
+    @Test
     void aSumIsMarkedIfOneOfItsKeysIs() throws Exception {
         reportTheLoss();
         JsonNode answer = node.ask("/v1/counts", "{'since':'1h'," + BOTH + "}").json();

@@ -38,6 +38,9 @@ final class DoubtReader {
      */
     private static final double UNMEASURED_GROUP = 4;
 
+    /** Noise of a smaller variance rounds to zero, and hides nothing from even the smallest group's tallies. */
+    private static final double NO_NOISE = 0.01;
+
     /** Below this share of counted events, counts are taken to have stopped following the traffic. */
     private static final double LEAST_KEPT_SHARE = 0.2;
 
@@ -171,6 +174,9 @@ final class DoubtReader {
      * tallies, so only a group with some thousands can rule them out. What would not withhold a value is left to the ceiling.
      */
     private double farthest(int minute, double ratioInUse) {
+        if (tallies.through(minute).noise() < NO_NOISE) {
+            return 1;
+        }
         double highest = Math.min(tallies.highestRatio(minute), tallies.highestRatio(Anchors.quietest(minute)));
         return (1 + highest) / (1 + ratioInUse) > UNMEASURED_GROUP ? UNMEASURED_GROUP : 1;
     }

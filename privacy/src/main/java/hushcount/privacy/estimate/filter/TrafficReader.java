@@ -196,7 +196,12 @@ final class TrafficReader {
 
     private List<Traffic> halved(int anchor) {
         Traffic[] spans = new Traffic[(anchor + 1) / ANCHOR_SPAN];
-        halve(whole(anchor), 0, spans.length, 0, everyone == null ? null : everyone.spans(anchor), spans);
+        List<Traffic> usual = everyone == null ? null : everyone.spans(anchor);
+        if (usual != null && tallies.isEmpty(anchor)) {
+            resemble(whole(anchor), 0, spans.length, usual, spans);
+        } else {
+            halve(whole(anchor), 0, spans.length, 0, usual, spans);
+        }
         return Arrays.asList(spans);
     }
 

@@ -58,7 +58,7 @@ public final class RatioRow {
         };
         for (String mark : MARKS) {
             columns.add(new Column(mark, Column.Type.FLAG));
-            cells = Table.atEnd(cells, Objects.equals(top.get(mark), true) || Objects.equals(bottom.get(mark), true));
+            cells = Table.atEnd(cells, has(top, mark) || has(bottom, mark));
         }
         return new Table(Map.of(), columns, Stream.<@Nullable Object[]>of(cells), Counted.EVENTS);
     }
@@ -70,6 +70,11 @@ public final class RatioRow {
             byName.put(table.columns().get(column).name(), row[column]);
         }
         return byName;
+    }
+
+    /** A change's own mark goes before the total's. */
+    private static boolean has(Map<String, @Nullable Object> row, String mark) {
+        return Objects.equals(row.getOrDefault("change_" + mark, row.get(mark)), true);
     }
 
     private static Optional<Ratio.Term> termOf(Map<String, @Nullable Object> row) {
