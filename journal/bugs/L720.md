@@ -23,7 +23,8 @@ order, although it held a lease of 30 s. Two such nodes acknowledged events afte
 **Twins.** `declare-dead` took a node for dead that rejected the folder's certificate, or needed over 3 s for its first handshake.
 `declare-controller-lost` did not ask whether the controller had a leader.
 
-**Costs and limits.** A node that reports but cannot be called holds the order up until it is stopped. Below level 6 there is no fence and no carried
+**Costs and limits.** A node that reports but cannot be called holds the order up until it is stopped, and while the command retries, the
+fenced nodes give hardly any verdicts. Below level 6 there is no fence and no carried
 trouble. A node that has been silent for 35 s is sent the fence but not waited for, so in the moment between the decision and its commit
 it could renew its lease and be cut off again.
 

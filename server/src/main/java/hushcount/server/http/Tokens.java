@@ -58,6 +58,14 @@ final class Tokens {
         this.health = health;
         this.releases = releases;
         this.controller = controller;
+        views.onChange(this::endStandInWithItsHalt);
+    }
+
+    private void endStandInWithItsHalt() {
+        View view = views.current();
+        if (view != null && !view.progress().mayLackTokens()) {
+            standIn = null;
+        }
     }
 
     /** @param aboutThisNode whether a node without a view answers the request only with its account of itself */
