@@ -26,7 +26,7 @@ record LastResort(Course course, boolean abandons, boolean carriesTrouble) {
         CUT_OFF,
         /** No two of the shard's nodes can reach each other. Then the two can, but neither can call any other node. */
         SHIFT,
-        /** The same, at the very moment of an order. */
+        /** The same, so shortly before the order that the two still count as up, but no longer hear of new views. */
         SHIFT_AT_THE_ORDER
     }
 
@@ -83,7 +83,7 @@ record LastResort(Course course, boolean abandons, boolean carriesTrouble) {
                 separate(world.network, members, members);
                 world.sleep(Duration.ofSeconds(30));
                 CompletableFuture<Void> order = world.fork(() -> {
-                    world.sleepUpTo(course == Course.SHIFT ? Duration.ofSeconds(5) : Duration.ofMillis(1));
+                    world.sleep(Duration.ofMillis(course == Course.SHIFT ? world.random.nextInt(5000) : world.random.nextInt(1100, 1900)));
                     operator.insist(() -> false);
                 });
                 world.network.heal();
