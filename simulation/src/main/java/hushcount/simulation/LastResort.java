@@ -1,5 +1,6 @@
 package hushcount.simulation;
 
+import hushcount.server.view.View;
 import hushcount.formats.Json;
 import hushcount.formats.Minutes;
 import hushcount.server.admin.AdminRequest;
@@ -95,6 +96,14 @@ record LastResort(Course course, boolean abandons, boolean carriesTrouble) {
             }
         }
         cluster.settle();
+        // The other judges see only the minutes that are published.
+        View view = cluster.freshView();
+        for (Play play : stage.workload().plays) {
+            world.check(
+                    !play.isSurelyCounted() || view.standing(play.minute) != View.Unreadable.ABANDONED,
+                    Promise.P2_EXACTLY_ONCE,
+                    () -> play + " was acknowledged after its day was abandoned");
+        }
     }
 
     private static void separate(Network network, List<String> some, List<String> others) {
