@@ -28,4 +28,6 @@ fenced nodes give hardly any verdicts. Below level 6 there is no fence and no ca
 trouble. A node that has been silent for 35 s is sent the fence but not waited for, so in the moment between the decision and its commit
 it could renew its lease and be cut off again.
 
-**Tests.** `LastResortTest` (seeded simulation), `WritingOffTest`, `FencingTest`.
+**Tests.** `LastResortTest` (seeded simulation), `WritingOffTest`, `FencingTest`. Without the refusals, seeds 0 and 1 fail, and without the
+fence, 14 and 15. The property first passed without the fence: its order came while the nodes' last watch was still answered, and no judge looked
+at the minutes that an abandonment leaves unpublished.

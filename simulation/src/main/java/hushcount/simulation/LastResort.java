@@ -1,12 +1,12 @@
 package hushcount.simulation;
 
-import hushcount.server.view.View;
 import hushcount.formats.Json;
 import hushcount.formats.Minutes;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.admin.Refusal;
 import hushcount.server.admin.Trouble;
 import hushcount.server.view.LedgerShard;
+import hushcount.server.view.View;
 import hushcount.simulation.machine.Network;
 import java.time.Duration;
 import java.time.LocalDate;
@@ -84,7 +84,8 @@ record LastResort(Course course, boolean abandons, boolean carriesTrouble) {
                 separate(world.network, members, members);
                 world.sleep(Duration.ofSeconds(30));
                 CompletableFuture<Void> order = world.fork(() -> {
-                    world.sleep(Duration.ofMillis(course == Course.SHIFT ? world.random.nextInt(5000) : world.random.nextInt(1100, 1900)));
+                    world.sleep(Duration.ofMillis(
+                            course == Course.SHIFT ? world.random.nextInt(5000) : world.random.nextInt(1100, 1900)));
                     operator.insist(() -> false);
                 });
                 world.network.heal();
