@@ -86,5 +86,8 @@ A kill of all three nodes at 200,000 events a second cost 30 to 33 s, with about
 | 19 | The ledgers' replay and elections. Counters, which rank higher, took 40% of the core, and that is why shards lead so late. |
 | 25 to 33 | Opening slots. The slowest node had restarted half a minute before, and had 88 MB of effects to replay. |
 
+[One trial](../experiments/ledgers-start-first) ranked the counters and the followed copies below the node's own shards while no release was near. After a kill of all, two seconds into a minute,
+events waited 22.5 and 23.6 s with it, and 20.7 and 27.2 s without. It was not kept.
+
 A node does not make its ahead-of-time cache by itself. Training takes two minutes and 1.5 GB. Before a start it would turn a restart after an update of Java into an outage, and beside a running
 node it would take memory that listeners were promised. The container image has the cache already.
