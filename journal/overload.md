@@ -69,6 +69,10 @@ eager. At 4.5 million events a second every spike of the waits followed a hand-o
 Now a leader must be slow in itself: for 30 s it gives no prompt verdict and answers under half of the largest credit, or its own backlog admits only a trickle.
 The cost is that a node whose disk or processor turns slow keeps its large shards for 30 s, and one that is only somewhat slow keeps them.
 
+On the same servers, 4.5 million events a second then brought no hand-over, and the 99th percentile of the waits fell from 1.1 to 6.5 s to 0.7 to 1.9 s.
+The runs at 9 million turned out to have filled the disks, so they were not pure overload. With every disk at its reserve, each node that had room for a moment took the
+others' leads. A node now takes a large shard only after a minute with room. That rule has not run on those servers. Handing over for lack of disk stays, since a shard goes on beside one full disk.
+
 ## Failover
 
 When a process dies, the system closes its connections. A follower that sees this, and cannot connect again, forgets the leader, and the
