@@ -125,6 +125,7 @@ paths:
       summary: Every listed key's row, in a fixed order (role analyst)
       description: NDJSON unless another format is asked for.
       parameters:
+        - {name: error_parts, in: query, description: "Adds the part_ columns of the change or, without since, of the total.", schema: {type: boolean}}
         - {name: with_minute, in: query, description: Puts the minute in each row., schema: {type: boolean, default: false}}
         - {name: minute, in: path, required: true, schema: {type: string}, example: latest}
         - $ref: "#/components/parameters/since"
@@ -350,6 +351,49 @@ paths:
             example: {track: hit, title: Paper Lanterns, artist: Low Tide, released: "2026-03-06"}
       responses:
         "200": {$ref: "#/components/responses/Catalogue"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/incidents:
+    get:
+      summary: The incidents that mark figures as incomplete (role analyst)
+      responses:
+        "200":
+          description: A condition that names what the token may not see is left out.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [incidents]
+                properties:
+                  incidents:
+                    type: array
+                    items:
+                      type: object
+                      required: [first_minute, last_minute, where]
+                      properties:
+                        first_minute: {$ref: "#/components/schemas/Time"}
+                        last_minute: {$ref: "#/components/schemas/Time"}
+                        where: {type: object, additionalProperties: {type: string}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/catalogue/records:
+    get:
+      summary: The catalogue's records that the token may see (role analyst)
+      parameters:
+        - {name: after, in: query, description: The version of an earlier answer., schema: {type: string}}
+      responses:
+        "200":
+          description: A line that describes the answer, and then one for each record.
+          content:
+            application/x-ndjson:
+              schema:
+                oneOf:
+                  - type: object
+                    required: [field, version, whole, released_up_to]
+                    properties:
+                      field: {type: [string, "null"]}
+                      version: {type: string}
+                      whole: {description: False if the records add to those of the earlier answer., type: boolean}
+                      released_up_to: {description: The minute up to which embargoes have ended., type: string}
+                  - {type: object, required: [id], additionalProperties: {type: string}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/catalogue/names:
     get:

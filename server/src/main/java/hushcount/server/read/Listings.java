@@ -101,11 +101,11 @@ public final class Listings {
      * release that cannot be read is refused before any of it is sent.
      */
     public Table all(Release release, Selection selection, boolean minuteInRows) {
-        return all(release, null, selection, minuteInRows);
+        return all(release, null, selection, minuteInRows ? Set.of(Extra.MINUTE) : Set.of());
     }
 
     /** The same. With a period, the rows have its change and its marks too. Between its own releases, an hourly or daily rollup has none. */
-    public Table all(Release release, @Nullable Period period, Selection selection, boolean minuteInRows) {
+    public Table all(Release release, @Nullable Period period, Selection selection, Set<Extra> asked) {
         if (period != null && period.spansDays()) {
             throw new Refusal(
                     400,
@@ -116,7 +116,7 @@ public final class Listings {
         boolean isPublished = release.keys().specs().get(filter.keyIndex()).isPublishedAt(release.minute());
         Stream<Reading> readings = isPublished ? shrinkablePages(stop, filter) : Stream.empty();
         Set<Extra> extras = EnumSet.noneOf(Extra.class);
-        extras.addAll(minuteInRows ? Set.of(Extra.MINUTE) : Set.of());
+        extras.addAll(asked);
         extras.addAll(period != null ? Set.of(Extra.CHANGE) : Set.of());
         return table(
                 stop,
