@@ -425,11 +425,30 @@ paths:
                         artists: {description: Up to four of an album's., type: array, items: {type: string}}
                         labels: {description: Up to four of an artist's or an album's., type: array, items: {type: string}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/catalogue/update:
+    post:
+      summary: Add, change and withdraw records, wholly or not at all (role operator)
+      description: It also takes the options with which POST /v1/catalogue reads its body, but for field.
+      parameters:
+        - $ref: "#/components/parameters/ticket"
+      requestBody:
+        description: Records as for POST /v1/catalogue. An id's records replace all that it had, and one whose withdrawn is true takes it out.
+        required: true
+        content:
+          text/csv: {}
+          application/x-ndjson: {}
+          application/json:
+            schema: {type: [array, object]}
+            example: {track: b-side, title: Velvet Highway, artist: Low Tide}
+      responses:
+        "200": {$ref: "#/components/responses/Catalogue"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/catalogue/remove:
     post:
       summary: Remove the catalogue (role operator)
       parameters:
         - $ref: "#/components/parameters/ticket"
+        - {name: forget, in: query, description: Also give up the records that earlier days were counted with., schema: {type: boolean, default: false}}
       responses:
         "200": {$ref: "#/components/responses/Catalogue"}
         default: {$ref: "#/components/responses/Problem"}
@@ -527,7 +546,7 @@ paths:
                 gone: {description: "declare-lost and abandon-day: the nodes that show-trouble named. The order is refused once one is back.", type: array, items: {type: string}}
                 halted: {description: "abandon-day: it is meant for a halt, and is refused once that is over", type: boolean}
                 day: {description: abandon-day, type: string, format: date}
-                token: {description: "create-token: its name, its role (ingest, analyst, monitor or operator), the sha256 of its secret and, if it is to end, the time when it expires. An analyst's may have a grant, with where (lists of values by name), sees_ahead and its rate in reads a second. With sign_on (issuer, client, group and perhaps claim and scopes) it is for that group's members, and its secret opens nothing.", type: object}
+                token: {description: "create-token: its name, its role (ingest, analyst, monitor or operator), the sha256 of its secret and, if it is to end, the time when it expires. An analyst's may have a grant, with where (lists of values by name), sees_ahead and its rate in reads a second. With sign_on (issuer, client, group and perhaps claim and scopes) it is for that group's members, and its secret opens nothing. With where_from there (a claim by name), each person's claims give her scope, and the group may be left out.", type: object}
                 name: {description: revoke-token, type: string}
                 settings: {description: "apply-config: as show-config gives them.", type: object}
             example: {now: "2026-03-06T05:01:00Z"}
