@@ -71,7 +71,7 @@ class RevocationsTest {
 
     @Test
     void aScopeFromAClaimEntersNoViewThatTheLastReleaseMayRead() {
-        Token labels = Token.of("labels", Role.ANALYST, "secret")
+        Token labels = Token.of("labels", Role.ANALYST, "by claim")
                 .forGroup(new SignOn("https://id.example", "c", SignOn.USUAL_CLAIM, null, List.of(), Map.of("label", "labels")));
         Runnable create = () -> cluster.order(new AdminRequest.CreateToken(labels));
         setLevel(5);
