@@ -52,9 +52,14 @@ final class CatalogueCommand {
     @Command(
             name = "update",
             header = "Add, change and withdraw some records.",
-            description = "All of the file takes effect at once, or none of it. A track's records in it replace all that the track had.")
+            description =
+                    "All of the file takes effect at once, or none of it. A track's records in it replace all that the track had.")
     void update(
-            @Parameters(paramLabel = "FILE", description = "Whole records, as for store. One whose column withdrawn is true takes its track out.") Path file,
+            @Parameters(
+                            paramLabel = "FILE",
+                            description =
+                                    "Whole records, as for store. One whose column withdrawn is true takes its track out.")
+                    Path file,
             @Mixin CatalogueOptions options)
             throws IOException {
         print(CatalogueUpload.update(api(), file, options.query()));
@@ -67,8 +72,14 @@ final class CatalogueCommand {
 
     @Command(name = "remove", header = "Remove the catalogue.")
     void remove(
-            @Option(names = "--forget", description = "Also give up the records that earlier days were counted with. Their rollups may then read 0 for a key that they lacked.") boolean forgets) throws IOException {
-        print(api().order(CatalogueUpload.PATH + "/remove" + (forgets ? "?forget=true" : ""), Map.of()).require());
+            @Option(
+                            names = "--forget",
+                            description =
+                                    "Also give up the records that earlier days were counted with. Their rollups may then read 0 for a key that they lacked.")
+                    boolean forgets)
+            throws IOException {
+        print(api().order(CatalogueUpload.PATH + "/remove" + (forgets ? "?forget=true" : ""), Map.of())
+                .require());
     }
 
     private Api api() throws IOException {

@@ -13,33 +13,34 @@ import picocli.CommandLine.Option;
 
 /** How the node is to read a file of the catalogue's records. */
 final class CatalogueOptions {
-            @Option(
-                            names = "--field",
-                            paramLabel = "FIELD=NAME",
-                            description = "The file's name for a column, such as track=isrc or 'title=Track Name'.")
-                    @Nullable
-                    List<String> names;
+    @Option(
+            names = "--field",
+            paramLabel = "FIELD=NAME",
+            description = "The file's name for a column, such as track=isrc or 'title=Track Name'.")
+    @Nullable
+    List<String> names;
 
-            @Option(
-                            names = "--split",
-                            paramLabel = "COLUMN=SEPARATOR",
-                            description =
-                                    "What stands between several names in one cell, such as 'artist=, '. [] reads cells such as {Ada} and [Ada] as lists. With nothing after the = no cell is split (default: '; ' in artist, label and released).")
-                    @Nullable
-                    List<String> separators;
+    @Option(
+            names = "--split",
+            paramLabel = "COLUMN=SEPARATOR",
+            description =
+                    "What stands between several names in one cell, such as 'artist=, '. [] reads cells such as {Ada} and [Ada] as lists. With nothing after the = no cell is split (default: '; ' in artist, label and released).")
+    @Nullable
+    List<String> separators;
 
-            @Option(
-                            names = "--date-format",
-                            paramLabel = "PATTERN",
-                            description =
-                                    "For release dates that do not start with their year, such as M/d/yyyy or 'M/d/yy from 1940'.")
-                    @Nullable
-                    String dateFormat;
+    @Option(
+            names = "--date-format",
+            paramLabel = "PATTERN",
+            description =
+                    "For release dates that do not start with their year, such as M/d/yyyy or 'M/d/yy from 1940'.")
+    @Nullable
+    String dateFormat;
 
-            @Option(names = "--keep-spaces", description = "Spaces around a track's id are part of it.")
-                    boolean keepsSpaces;
+    @Option(names = "--keep-spaces", description = "Spaces around a track's id are part of it.")
+    boolean keepsSpaces;
 
-            @Mixin CsvOptions csv = new CsvOptions();
+    @Mixin
+    CsvOptions csv = new CsvOptions();
 
     Map<String, String> query() {
         Map<String, String> query = new LinkedHashMap<>(FieldNames.parse(names == null ? List.of() : names));

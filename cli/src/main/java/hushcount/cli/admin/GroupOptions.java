@@ -10,8 +10,12 @@ import picocli.CommandLine.Option;
 
 /** The group at a sign-on provider that a token is for. */
 final class GroupOptions {
-    @Option(names = "--group", paramLabel = "GROUP", description = "The group, as ID tokens name it. It may be left out with --where label=@CLAIM.")
-    @Nullable String group;
+    @Option(
+            names = "--group",
+            paramLabel = "GROUP",
+            description = "The group, as ID tokens name it. It may be left out with --where label=@CLAIM.")
+    @Nullable
+    String group;
 
     @Option(
             names = "--issuer",

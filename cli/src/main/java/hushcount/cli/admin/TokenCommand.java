@@ -96,7 +96,11 @@ final class TokenCommand {
         key.inPlaceOfUnknownToken(admin.connection)
                 .orElse(admin.connection.api(Role.OPERATOR))
                 .admin(new AdminRequest.CreateToken(group == null ? token : group.receive(token, whereFrom)));
-        System.out.println(group == null ? secret : (group.group == null ? "Those with the claim" : "Members of " + group.group) + " can now sign in as " + name + ".");
+        System.out.println(
+                group == null
+                        ? secret
+                        : (group.group == null ? "Those with the claim" : "Members of " + group.group)
+                                + " can now sign in as " + name + ".");
     }
 
     /** Takes out the conditions that name a claim, and gives the others their own @ back. */

@@ -192,20 +192,26 @@ class ChangingCatalogueIT {
     @ParameterizedTest
     @ValueSource(strings = {"track=solo", "artist=Bo", "artist=Bo --group-by track"})
     void aPeriodsCsvLeadsWithThePeriodsFigure(String key) {
-        assertThat(cli.run((Object[]) ("get region=US --since 2d --format csv " + key).split(" ")).ok())
-                .containsPattern("^[a-z_,]*figure,figure_low,figure_high,quality,count,.*\n.*,100,[0-9]+,[0-9]*,[a-z ]+,0,");
+        assertThat(cli.run((Object[]) ("get region=US --since 2d --format csv " + key).split(" "))
+                        .ok())
+                .containsPattern(
+                        "^[a-z_,]*figure,figure_low,figure_high,quality,count,.*\n.*,100,[0-9]+,[0-9]*,[a-z ]+,0,");
     }
 
     @Test
     void aSignOnRuleTakesItsLabelsFromAClaim() {
         String create = "admin token create labels --issuer https://id.example --client c --role ";
         cli.run((Object[]) (create + "analyst").split(" ")).isMisuse("a group or a scope from a claim");
-        cli.run((Object[]) (create + "operator --where label=@labels").split(" ")).isMisuse("only an analyst's");
-        cli.run((Object[]) (create + "analyst --where label=@labels --where label=Harbour").split(" ")).failsWith("either values or one claim");
+        cli.run((Object[]) (create + "operator --where label=@labels").split(" "))
+                .isMisuse("only an analyst's");
+        cli.run((Object[]) (create + "analyst --where label=@labels --where label=Harbour").split(" "))
+                .failsWith("either values or one claim");
 
-        cli.run((Object[]) (create + "analyst --where label=@labels --where artist=@@da").split(" ")).ok();
+        cli.run((Object[]) (create + "analyst --where label=@labels --where artist=@@da").split(" "))
+                .ok();
 
-        assertThat(cli.run("admin", "token", "list").ok()).containsPattern("--where artist=@da +--where label=@labels --issuer");
+        assertThat(cli.run("admin", "token", "list").ok())
+                .containsPattern("--where artist=@da +--where label=@labels --issuer");
     }
 
     @Test

@@ -50,7 +50,7 @@ public record CatalogueInput(
         /** Comes only if {@link #WITHDRAWN} is among the details. */
         default void withdraw(String item) {}
 
-        /** @param givenColumns those that some record has, if only as empty text */
+        /** Comes last, with the columns that some record has, if only as empty text. */
         default void end(Set<String> givenColumns) throws IOException {}
     }
 
@@ -89,7 +89,12 @@ public record CatalogueInput(
                         new ListCells(detail, separators.getOrDefault(detail, separators.get(nameColumnOf(detail)))))
                 .toList();
         KeyRecords records = new KeyRecords(
-                in, EventLayout.ofFields(columns, details, renamed).withArrays().withFlag(renamed.getOrDefault(WITHDRAWN, WITHDRAWN)).withHabits(habits), keepsSpaces);
+                in,
+                EventLayout.ofFields(columns, details, renamed)
+                        .withArrays()
+                        .withFlag(renamed.getOrDefault(WITHDRAWN, WITHDRAWN))
+                        .withHabits(habits),
+                keepsSpaces);
         List<List<String>> previous = List.of();
         BitSet given = new BitSet();
         Deque<Cells> ahead = new ArrayDeque<>();
@@ -99,8 +104,10 @@ public record CatalogueInput(
         if (ahead.isEmpty()) {
             throw new BadInputException("it has no records");
         }
-        details.stream().filter(Catalogue.DETAILS::contains).forEach(detail -> lists.get(Catalogue.DETAILS.indexOf(detail))
-                    .learnFrom(ahead.stream().map(cells -> cells.values.get(columns.lastIndexOf(detail)))));
+        details.stream()
+                .filter(Catalogue.DETAILS::contains)
+                .forEach(detail -> lists.get(Catalogue.DETAILS.indexOf(detail))
+                        .learnFrom(ahead.stream().map(cells -> cells.values.get(columns.lastIndexOf(detail)))));
         int withdrawn = columns.lastIndexOf(WITHDRAWN);
         while (!ahead.isEmpty() || records.next()) {
             Cells record = ahead.isEmpty() ? Cells.of(records, columns.size(), given) : ahead.remove();
@@ -136,7 +143,8 @@ public record CatalogueInput(
         return switch (cell.toLowerCase(Locale.ROOT)) {
             case "true", "t", "yes", "1" -> true;
             case "false", "f", "no", "0", "" -> false;
-            default -> throw new BadInputException("line %d: \"%s\" must be true, false or empty".formatted(line, WITHDRAWN));
+            default ->
+                throw new BadInputException("line %d: \"%s\" must be true, false or empty".formatted(line, WITHDRAWN));
         };
     }
 

@@ -67,7 +67,8 @@ public final class CatalogueUpdate implements CatalogueInput.Sink {
             Row row = rows.next();
             Change change = changes.get(row.item());
             if (change == null) {
-                out.add(Stream.concat(Stream.of(row.item()), row.details().stream()).toList());
+                out.add(Stream.concat(Stream.of(row.item()), row.details().stream())
+                        .toList());
             } else if (change == Change.REPLACED) {
                 requireNothingIn(lacking, row);
             }

@@ -40,7 +40,10 @@ record CatalogueEndpoints(Releases releases, Access access, CatalogueStore store
                         "/v1/catalogue",
                         RequestClass.OPERATE,
                         exchange -> tickets.withTicket(exchange, ticket -> upload(exchange, ticket, false))),
-                Route.post("/v1/catalogue/update", RequestClass.OPERATE, exchange -> tickets.withTicket(exchange, ticket -> upload(exchange, ticket, true))),
+                Route.post(
+                        "/v1/catalogue/update",
+                        RequestClass.OPERATE,
+                        exchange -> tickets.withTicket(exchange, ticket -> upload(exchange, ticket, true))),
                 Route.post(
                         "/v1/catalogue/remove",
                         RequestClass.OPERATE,
@@ -81,7 +84,8 @@ record CatalogueEndpoints(Releases releases, Access access, CatalogueStore store
     }
 
     /** The ticket is older than the view that an update starts from, so the controller refuses it if another change comes between. */
-    private void upload(Exchange exchange, @Nullable Ticket ticket, boolean isUpdate) throws IOException, InterruptedException {
+    private void upload(Exchange exchange, @Nullable Ticket ticket, boolean isUpdate)
+            throws IOException, InterruptedException {
         View first = releases.freshView();
         List<Day> days = first.schedule().days();
         if (days.isEmpty()) {
@@ -93,12 +97,16 @@ record CatalogueEndpoints(Releases releases, Access access, CatalogueStore store
         if (isUpdate && updated.rows() == 0) {
             throw new Refusal(409, "There is no catalogue to update. Store one first.");
         }
-        String field = isUpdate ? updated.field() : Objects.requireNonNullElse(
-                query.option("field"), parameters.fields().getFirst());
+        String field = isUpdate
+                ? updated.field()
+                : Objects.requireNonNullElse(
+                        query.option("field"), parameters.fields().getFirst());
         if (!parameters.fields().contains(field)) {
             throw new Refusal(400, "A catalogue describes one of the key's fields: " + parameters.fields() + ".");
         }
-        List<String> details = Stream.concat(Catalogue.DETAILS.stream(), Stream.of(CatalogueInput.WITHDRAWN).filter(_ -> isUpdate))
+        List<String> details = Stream.concat(
+                        Catalogue.DETAILS.stream(),
+                        Stream.of(CatalogueInput.WITHDRAWN).filter(_ -> isUpdate))
                 .filter(detail -> !parameters.keys().getFirst().fields().contains(detail))
                 .toList();
         Map<String, String> separators = new LinkedHashMap<>();
@@ -119,7 +127,11 @@ record CatalogueEndpoints(Releases releases, Access access, CatalogueStore store
                 warnings.addAll(input.copy(body, isUpdate ? update : writer));
                 update.notes().forEach(warnings::add);
                 View view = releases.freshView();
-                finish(writer, view.schedule().frozenCatalogues().isEmpty() ? Catalogue.EMPTY : storedIn(view), view, room);
+                finish(
+                        writer,
+                        view.schedule().frozenCatalogues().isEmpty() ? Catalogue.EMPTY : storedIn(view),
+                        view,
+                        room);
             }
         });
         Map<String, @Nullable Object> answer = description(exchange);
@@ -148,7 +160,10 @@ record CatalogueEndpoints(Releases releases, Access access, CatalogueStore store
         store.store(exchange.bearer().name(), null, ticket, file -> {
             View view = releases.freshView();
             StoredCatalogue named = view.schedule().catalogue();
-            boolean keepsNothing = forgets || view.schedule().frozenCatalogues().isEmpty() || named == null || store.isLost(named.file());
+            boolean keepsNothing = forgets
+                    || view.schedule().frozenCatalogues().isEmpty()
+                    || named == null
+                    || store.isLost(named.file());
             Catalogue replaced = keepsNothing ? Catalogue.EMPTY : storedIn(view);
             try (CatalogueWriter writer = new CatalogueWriter(file, replaced.field(), store::requireRoom)) {
                 finish(writer, replaced, view, new ReadRoom(exchange));

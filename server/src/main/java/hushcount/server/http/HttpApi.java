@@ -131,7 +131,7 @@ public final class HttpApi implements AutoCloseable {
                         System::nanoTime,
                         () -> releases.view().topology().roster().nodes().size(),
                         new SecureRandom(),
- asked),
+                        asked),
                 health::strainsForVerdicts,
                 config.genesis().onTestClock(),
                 registry);

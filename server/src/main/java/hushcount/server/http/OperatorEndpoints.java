@@ -29,8 +29,8 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -240,7 +240,8 @@ final class OperatorEndpoints {
     /** A token with a misspelt name would see nothing, and its holder could not tell why. */
     private void requireKnownNames(Token token) {
         Set<String> given = token.grant().where().keySet();
-        Set<String> claimed = token.signOn() == null ? Set.of() : token.signOn().whereFrom().keySet();
+        Set<String> claimed =
+                token.signOn() == null ? Set.of() : token.signOn().whereFrom().keySet();
         if (!Collections.disjoint(given, claimed)) {
             throw new Refusal(400, "A name in a token's where has either values or one claim.");
         }

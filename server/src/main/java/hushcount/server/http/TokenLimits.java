@@ -56,7 +56,8 @@ final class TokenLimits {
     private static final double PROMPT_FOR_A_DAY = PROMPT_BURST + PROMPT_PER_DAY;
     private static final double KEYS_FOR_A_DAY = KEYS_BURST + KEYS_PER_SECOND * SECONDS_PER_DAY;
 
-    private record Allowances(Allowance reads, Allowance keys, Allowance prompt, String keysAccount, String promptAccount) {}
+    private record Allowances(
+            Allowance reads, Allowance keys, Allowance prompt, String keysAccount, String promptAccount) {}
 
     /** A refusal that says when to ask again. */
     static final class Exceeded extends RuntimeException {
@@ -152,7 +153,8 @@ final class TokenLimits {
     private static double chargeFor(Exposure exposure, Allowance allowance, double share, long now) {
         double half = share * KEYS_BURST / 2;
         double spare = allowance.available(share * KEYS_PER_SECOND, share * KEYS_BURST, now) - half;
-        double forLongestWait = Math.pow(WAIT_PARTS * WAIT_PART_NANOS_FOR_ONE_KEY * exposure.signal() / LONGEST_MEAN_WAIT_NANOS, 2);
+        double forLongestWait =
+                Math.pow(WAIT_PARTS * WAIT_PART_NANOS_FOR_ONE_KEY * exposure.signal() / LONGEST_MEAN_WAIT_NANOS, 2);
         double most = Math.clamp(forLongestWait, exposure.keys(), exposure.signal());
         return Math.min(most, Math.max(spare, Math.clamp(forLongestWait, ALWAYS_CHARGED_KEYS, half)));
     }

@@ -29,14 +29,17 @@ public record SignOn(
         String claim,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String group,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> scopes,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonProperty("where_from") Map<String, String> whereFrom) {
+
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonProperty("where_from")
+        Map<String, String> whereFrom) {
     public static final String USUAL_CLAIM = "groups";
     private static final int LONGEST_TEXT = 256;
 
     public SignOn {
         claim = Objects.requireNonNullElse(claim, USUAL_CLAIM);
         whereFrom = Collections.unmodifiableMap(new TreeMap<>(Objects.requireNonNullElse(whereFrom, Map.of())));
-        Stream<String> admitting = group == null && !whereFrom.isEmpty() ? Stream.empty() : Stream.of(Objects.toString(group, ""));
+        Stream<String> admitting =
+                group == null && !whereFrom.isEmpty() ? Stream.empty() : Stream.of(Objects.toString(group, ""));
         if (Stream.of(Stream.of(issuer, client, claim), admitting, whereFrom.values().stream())
                 .flatMap(texts -> texts)
                 .anyMatch(text -> text == null || text.isBlank() || text.length() > LONGEST_TEXT)) {

@@ -366,8 +366,13 @@ public final class Listings {
         }
         makeRoomForPages();
         SortedMap<byte[], Integer> keys = listedOnAnyDay(stop, selection, filter);
-        long atTimesUnlisted = keys.values().stream().filter(days -> days < stop.spans().size()).count();
-        return lookUp(List.copyOf(keys.keySet()), stop, Exposure.ofRanking(keys.size(), (int) atTimesUnlisted, filter.keyIndex(), stop));
+        long atTimesUnlisted = keys.values().stream()
+                .filter(days -> days < stop.spans().size())
+                .count();
+        return lookUp(
+                List.copyOf(keys.keySet()),
+                stop,
+                Exposure.ofRanking(keys.size(), (int) atTimesUnlisted, filter.keyIndex(), stop));
     }
 
     /** Keys that may be unlisted, such as those listed only yesterday, have the limits of those that an analyst names. */

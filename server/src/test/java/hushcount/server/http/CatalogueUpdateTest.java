@@ -35,12 +35,16 @@ class CatalogueUpdateTest extends WithStagedNode {
     @Test
     void anyUpdatesLeaveEachTrackWithItsLatestRecords() throws Exception {
         Random random = new Random(1);
-        Map<String, List<String>> expected = new TreeMap<>(Map.of("hit", STORED.subList(0, 2), "old", STORED.subList(2, 3)));
+        Map<String, List<String>> expected =
+                new TreeMap<>(Map.of("hit", STORED.subList(0, 2), "old", STORED.subList(2, 3)));
         for (int update = 0; update < 30; update++) {
             StringBuilder changes = new StringBuilder("track,artist,released,withdrawn");
-            for (int number : random.ints(0, 6).distinct().limit(random.nextInt(1, 4)).toArray()) {
+            for (int number :
+                    random.ints(0, 6).distinct().limit(random.nextInt(1, 4)).toArray()) {
                 String track = number == 0 ? "hit" : "t" + number;
-                List<String> records = random.ints(0, 4).distinct().limit(random.nextInt(3))
+                List<String> records = random.ints(0, 4)
+                        .distinct()
+                        .limit(random.nextInt(3))
                         .mapToObj(artist -> track + ",a" + artist + (artist == 0 ? "," : ",2020"))
                         .toList();
                 expected.put(track, records);
@@ -50,7 +54,9 @@ class CatalogueUpdateTest extends WithStagedNode {
 
             assertThat(update(changes.toString()).status()).as("%s", changes).isEqualTo(200);
 
-            assertThat(records()).containsExactlyInAnyOrderElementsOf(expected.values().stream().flatMap(List::stream).toList());
+            assertThat(records())
+                    .containsExactlyInAnyOrderElementsOf(
+                            expected.values().stream().flatMap(List::stream).toList());
         }
     }
 

@@ -1,8 +1,8 @@
 package hushcount.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import com.nimbusds.jwt.PlainJWT;
@@ -11,15 +11,15 @@ import hushcount.server.http.signon.Providers;
 import hushcount.server.http.signon.Registration;
 import hushcount.server.identity.Grant;
 import hushcount.server.identity.Role;
-import hushcount.server.identity.Token;
 import hushcount.server.identity.SignOn;
+import hushcount.server.identity.Token;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.stream.IntStream;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -101,11 +101,17 @@ class SignOnTest extends WithStagedNode {
         List<Object> values = List.of("US", "DE", "", " ", "*", "US,DE", 7, true, Map.of("US", "DE"), List.of());
         Random random = new Random(1);
         for (int person = 0; person < 40; person++) {
-            List<Object> drawn = random.ints(random.nextInt(3), 0, values.size()).mapToObj(values::get).toList();
-            Object claim = drawn.size() < 2 && random.nextBoolean() ? drawn.stream().findFirst().orElse(null) : drawn;
+            List<Object> drawn = random.ints(random.nextInt(3), 0, values.size())
+                    .mapToObj(values::get)
+                    .toList();
+            Object claim = drawn.size() < 2 && random.nextBoolean()
+                    ? drawn.stream().findFirst().orElse(null)
+                    : drawn;
             String token = provider.sign(provider.memberOf().claim("markets", claim));
             for (String region : List.of("US", "DE")) {
-                assertThat(statusIn(region, token)).as("%s for %s", region, claim).isIn(drawn.contains(region) ? List.of(200) : List.of(401, 404));
+                assertThat(statusIn(region, token))
+                        .as("%s for %s", region, claim)
+                        .isIn(drawn.contains(region) ? List.of(200) : List.of(401, 404));
             }
         }
         assertThat(status(provider.sign(provider.memberOf()), "/v1/top")).isEqualTo(401);
@@ -120,8 +126,10 @@ class SignOnTest extends WithStagedNode {
         Token slow = provider.tokenByClaim(null).granted(only("region", "US").atRate(1));
         IntStream.range(0, 5).forEach(_ -> limits.admitRead(slow));
 
-        assertThat(statusIn("US", provider.sign(provider.memberOf("partners").claim("markets", "US")))).isEqualTo(200);
-        assertThat(statusIn("US", provider.sign(provider.memberOf().claim("markets", "US")))).isEqualTo(401);
+        assertThat(statusIn("US", provider.sign(provider.memberOf("partners").claim("markets", "US"))))
+                .isEqualTo(200);
+        assertThat(statusIn("US", provider.sign(provider.memberOf().claim("markets", "US"))))
+                .isEqualTo(401);
         assertThatThrownBy(() -> limits.admitRead(slow)).isInstanceOf(TokenLimits.Exceeded.class);
         limits.admitRead(slow.granted(only("region", "DE").atRate(1)));
     }

@@ -20,9 +20,9 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Instant;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /** A provider that signs whatever a test asks for. The browser tests use a real one. */
 final class StagedProvider implements AutoCloseable {
@@ -72,7 +72,8 @@ final class StagedProvider implements AutoCloseable {
     /** For everybody, or a group's members, with the regions that the claim "markets" has. */
     Token tokenByClaim(@Nullable String group) {
         return Token.of("markets", Role.ANALYST, "markets")
-                .forGroup(new SignOn(issuer, "hushcount", SignOn.USUAL_CLAIM, group, List.of(), Map.of("region", "markets")));
+                .forGroup(new SignOn(
+                        issuer, "hushcount", SignOn.USUAL_CLAIM, group, List.of(), Map.of("region", "markets")));
     }
 
     JWTClaimsSet.Builder memberOf(String... groups) {

@@ -117,7 +117,8 @@ final class RandomCatalogue {
                 changes.append(now.isEmpty() ? track + ",,,,,true\n" : "");
             }
         }
-        return Optional.of("track,artist,album,label,released,withdrawn\n" + changes).filter(_ -> !changes.isEmpty());
+        return Optional.of("track,artist,album,label,released,withdrawn\n" + changes)
+                .filter(_ -> !changes.isEmpty());
     }
 
     private static List<Entry> recordsOf(String track, List<Entry> edition) {

@@ -453,7 +453,9 @@ public record Administration(
             return unchanged(answer);
         }
         if (token.takesScopeFromClaims() && state.topology().roster().level().admitsRelease5()) {
-            throw new Refusal(409, "A scope from a claim needs a finished upgrade. Run 'hushcount admin upgrade finalize' first.");
+            throw new Refusal(
+                    409,
+                    "A scope from a claim needs a finished upgrade. Run 'hushcount admin upgrade finalize' first.");
         }
         if (tokens().anyMatch(token::clashesWith)) {
             throw new Refusal(409, "There is a token with that name or secret already.");

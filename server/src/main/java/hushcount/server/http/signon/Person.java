@@ -77,9 +77,10 @@ public record Person(Registration registration, IDTokenClaimsSet claims) {
     private boolean isIn(SignOn signOn) {
         Object groups = claims.getClaim(signOn.claim());
         return registration.equals(Registration.of(signOn))
-                && (signOn.group() == null || (groups instanceof Collection<?> several
-                        ? several.contains(signOn.group())
-                        : Objects.equals(groups, signOn.group())));
+                && (signOn.group() == null
+                        || (groups instanceof Collection<?> several
+                                ? several.contains(signOn.group())
+                                : Objects.equals(groups, signOn.group())));
     }
 
     /** Empty if a claim is missing or has no value, since a token without that part of its scope would see everything. */
@@ -90,7 +91,8 @@ public record Person(Registration registration, IDTokenClaimsSet claims) {
             return Optional.empty();
         }
         try {
-            return Optional.of(token.granted(new Grant(where, token.grant().seesAhead(), token.grant().rate())));
+            return Optional.of(token.granted(
+                    new Grant(where, token.grant().seesAhead(), token.grant().rate())));
         } catch (IllegalArgumentException e) {
             throw new Refusal(403, "Your claims name too much: " + e.getMessage() + ".");
         }

@@ -43,7 +43,8 @@ public record Exposure(int keys, List<Integer> days) {
      */
     public static Exposure ofRanking(int keys, int atTimesUnlisted, int keyIndex, Stop stop) {
         Exposure ofOthers = of(keys, stop);
-        Exposure ofDaily = of(atTimesUnlisted, List.of(stop), isDaily(stop.release().parameters(), keyIndex));
+        Exposure ofDaily =
+                of(atTimesUnlisted, List.of(stop), isDaily(stop.release().parameters(), keyIndex));
         return ofDaily.keys > ofOthers.keys ? ofDaily : ofOthers;
     }
 

@@ -72,7 +72,8 @@ class RevocationsTest {
     @Test
     void aScopeFromAClaimEntersNoViewThatTheLastReleaseMayRead() {
         Token labels = Token.of("labels", Role.ANALYST, "by claim")
-                .forGroup(new SignOn("https://id.example", "c", SignOn.USUAL_CLAIM, null, List.of(), Map.of("label", "labels")));
+                .forGroup(new SignOn(
+                        "https://id.example", "c", SignOn.USUAL_CLAIM, null, List.of(), Map.of("label", "labels")));
         Runnable create = () -> cluster.order(new AdminRequest.CreateToken(labels));
         setLevel(5);
         ControllerState upgrading = cluster.state;
@@ -80,7 +81,10 @@ class RevocationsTest {
 
         setLevel(6);
         create.run();
-        assertThat(Json.read(Json.write(cluster.state), ControllerState.class).topology().tokens()).contains(labels);
+        assertThat(Json.read(Json.write(cluster.state), ControllerState.class)
+                        .topology()
+                        .tokens())
+                .contains(labels);
         ControllerBackup backup = backUp();
 
         cluster.state = upgrading;
