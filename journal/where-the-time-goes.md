@@ -53,7 +53,7 @@ Raft's logs and appenders 2.3, counters 1.4, look-ups of ids 0.6 and warm follow
 The least processor time for one judge, three logs and three counters is [estimated](full-pipeline.md#the-roofline-and-what-stands-in-the-way) at 1.3 µs without the client, which is 73 million on 96 cores.
 So the limit is about 63 million a second, and **the cluster's peak is a tenth of it**. At today's own costs, the processors would allow 17 million and the disks 19.
 
-**Why the last were last.** The servers finish each phase within 0.12 s of each other, so there is no long tail among them. They all wait for the same thing: the last ledger's seal, which queues behind
+**Why the last were last.** The last server finishes each phase at most 0.12 s after the median one, so there is no long tail among them. They all wait for the same thing: the last ledger's seal. By the code, that queues behind
 the batches that its judge has already taken. Under overload the slowest machine sets the rate, since every batch needs every shard. In run D two servers lost 29 and 42% of their time to their hosts and were 20 to 26% idle, while the least disturbed were over half idle.
 
 ## What the runs changed
@@ -63,17 +63,17 @@ the batches that its judge has already taken. Under overload the slowest machine
 | 4.5 million: slowest 1% of verdicts, by minute, s | 11.2, 0.8, 0.9, 12.3 | 1.7, 1.1, 6.6, 5.9 | 1.9, 0.9, 1.4, 0.7 |
 | The same: worst lag, s | 4.6 | 0.6 | 0.6 |
 | 9 million offered: acknowledged, millions a second | 3.9, 3.7 | | 5.4, 5.8 |
-| The same: events that the producers gave up on at the run's end | 5 million | | 41 million |
+| The same: events still without a verdict when the producers stopped | 5 million | | 41 million |
 
 In B the machines were two thirds idle, and every spike of the waits followed a hand-over of a lead. So the coordination changed: [no lead moves for load](overload.md#leads), and a node leads two shards.
 C had no hand-over at 4.5 million. In A to E the sampled counts agreed with the verdicts. B, D and E ended with events that had no definite verdict, so their checks were looser.
 
 **A wrong reading.** In A, B and C the rate fell to between 2.4 and 3.6 million once 9 were offered, with 11 to 14 cores spent on opening slots. That was first taken for a collapse under overload. But the disks had reached
-their reserve 20 s into that phase. A node without room passes its leads on at once, to nodes that are about to do the same. D and E were run to tell the two apart.
+their reserve 20 s into that phase. A node without room passes its leads on at once, to nodes that are about to do the same. D and E were run to tell the two apart. A node now takes no large shard for a minute after its disk was full; that has not been run on these servers.
 
 ## What stands in the way
 
 - **Waiting, first.** At its peak the cluster is over a third idle. A producer has one batch in flight for a shard, a shard judges, logs and answers in series, and the slowest shard holds up all batches.
   That order of causes is read from the code; the samples show only that neither cores nor disks are full.
 - **Then the work.** Three copies each sort, store and merge every event, which [takes a quarter of the time](full-pipeline.md#where-the-time-goes) and most of the bytes.
-- **Disk space** ended these runs before anything else did: about 160 bytes an event stayed on the disks over those minutes.
+- **Disk space** ended these runs before anything else did: about 130 bytes an event stayed on the disks over those minutes.
