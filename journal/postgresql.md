@@ -18,3 +18,26 @@
 | Keys with names, such as a rollup by artist | Only readers who see everything get them | Repeating `KeyJudge` in SQL. It needs every day's edition of the catalogue. |
 
 The functions in SQL are a third copy of the intervals' formulas, after Java's and `examples/sums.sql`. `SumsTest` compares 3,000 random sums and their ratios with Java's, to the last digit.
+
+## Speed
+
+`experiments/postgres-lag/run` publishes 100,000 listed keys on one node, and times each release from when the cluster serves it until
+the export has committed it. PostgreSQL 15 had its default settings. All three shared 19 cores with other work, at a load of about 100.
+
+| Release | Seconds |
+|---|---|
+| The first, with the command's start and the catalogue | 27.5 |
+| Ordinary minutes, in order | 13.0, 8.1, 7.7, 6.2, 5.5, 7.6 |
+| An hour's end; a day's end | 14.6; 13.9 |
+
+The aim is 10 s. Four of the nine missed it at that load. No run has been made on a quiet machine.
+
+## What went wrong
+
+- The first run of that script ended with a 500. The search for newly released records failed on a catalogue without dates, and every test's catalogue had them.
+- A new member of `RowLayout.Extra` put the error parts into every look-up, through an `EnumSet.allOf`. The tests against the OpenAPI document caught it.
+
+## Superset
+
+Superset 4.1.2 connected as a label's role. Its chart queries of `label_daily` and of the guide's `last_week` gave exactly the figures and intervals of `get`.
+They were made through its HTTP interface, not in a browser. It accepted a weekly report, but creating an alert gave a 500, and no mail was sent.
