@@ -523,7 +523,7 @@ paths:
           in: path
           required: true
           schema:
-            enum: [clock, add-node, drain, retire-certificates, retire-join-secrets, show-upgrade, finalize-upgrade, begin-maintenance, end-maintenance, show-maintenance, add-incident, remove-incident, list-incidents, show-trouble, give-up, give-up-days, list-removed-nodes, declare-lost, declare-moved, skip-store-check, take-over-store, claim, begin, abandon-day, create-token, revoke-token, list-tokens, apply-config, show-config, audit-log]
+            enum: [clock, add-node, drain, retire-certificates, retire-join-secrets, show-upgrade, finalize-upgrade, begin-maintenance, end-maintenance, show-maintenance, add-incident, remove-incident, list-incidents, check-import, show-trouble, give-up, give-up-days, list-removed-nodes, declare-lost, declare-moved, skip-store-check, take-over-store, claim, begin, abandon-day, create-token, revoke-token, list-tokens, apply-config, show-config, audit-log]
           example: clock
         - $ref: "#/components/parameters/ticket"
       requestBody:
@@ -539,7 +539,8 @@ paths:
                 before: {description: "retire-certificates and retire-join-secrets: those that became valid earlier are refused", $ref: "#/components/schemas/Time"}
                 even_in_use: {description: "retire-join-secrets: also if that cuts running nodes off", type: boolean}
                 proof: {description: "claim: a signature of the challenge by admin/ca.key, which the commands make", type: string}
-                from: {description: "take-over-store: the other_store_writer of the status", type: integer}
+                from: {description: "take-over-store: the other_store_writer of the status. check-import: the first day.", type: [integer, string]}
+                to: {description: "check-import: the last day", type: string, format: date}
                 incident: {description: "add-incident and remove-incident: its firstMinute and lastMinute, counted from 1970, and where, the values of the lost events by field", type: object}
                 shard: {description: declare-lost, type: integer}
                 survivor: {description: declare-lost, type: string}

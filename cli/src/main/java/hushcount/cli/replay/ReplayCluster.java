@@ -12,7 +12,9 @@ import hushcount.formats.output.RowFormat;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.Publishing;
 import hushcount.privacy.adaptive.RiseChooser;
+import hushcount.server.identity.Genesis;
 import hushcount.server.identity.Role;
+import hushcount.server.settings.Lateness;
 import hushcount.server.settings.Settings;
 import java.io.IOException;
 import java.time.Duration;
@@ -32,6 +34,7 @@ final class ReplayCluster implements AutoCloseable {
     /** The clock stands at the start of the events' minute. */
     private static final Duration EARLINESS = Duration.ofMinutes(1);
 
+    private static final int DAYS_TO_HAND_OVER = 2;
     private static final int MINUTES_BEFORE_FREEZE = 62;
     private static final long EVENTS_WORTH_OPTIMIZING = 2_000_000;
 
@@ -56,19 +59,32 @@ final class ReplayCluster implements AutoCloseable {
 
     /** @param awaitsCatalogue whether to start just before the first day's plan is frozen, so that a catalogue can be stored for it */
     ReplayCluster(Settings settings, int firstDay, long events, boolean awaitsCatalogue) throws IOException {
-        clock = Minutes.firstOf(firstDay) - (awaitsCatalogue ? MINUTES_BEFORE_FREEZE : 0);
+        this(LocalCluster.temporary(), settings, 0, Minutes.firstOf(firstDay) - (awaitsCatalogue ? MINUTES_BEFORE_FREEZE : 0), events);
+    }
+
+    /** One whose closed days another cluster can take. It keeps only the last of them, so that its disk does not grow with the days. */
+    static ReplayCluster standingInFor(Genesis other, Settings settings, int firstDay, long events) throws IOException {
+        return new ReplayCluster(LocalCluster.temporary().standingInFor(other), settings, DAYS_TO_HAND_OVER, Minutes.firstOf(firstDay), events);
+    }
+
+    private ReplayCluster(LocalCluster.Builder builder, Settings settings, int retentionDays, int firstMinute, long events) throws IOException {
+        clock = firstMinute;
         fewestEventsForRise = settings.privacy().caps().selfSet()
                 ? RiseChooser.fewestListeners(Calibration.of(settings.privacy()))
                 : Double.POSITIVE_INFINITY;
-        LocalCluster.Builder builder = LocalCluster.temporary()
-                .nodes(1)
-                .settings(new Settings(settings.privacy(), settings.lateness(), EARLINESS, 0, null, settings.watch()))
+        builder.nodes(1)
+                .settings(new Settings(settings.privacy(), Lateness.of(settings.lateness().limit()), EARLINESS, retentionDays, null, settings.watch()))
                 .testClock(start(clock));
         cluster = (events < EVENTS_WORTH_OPTIMIZING ? builder.javaOptions(LocalCluster.QUICK_START) : builder).start();
         LocalNode node = cluster.nodes().getFirst();
         failure = node.onExit().thenApply(_ -> {
             throw new Failure("the throw-away node exited. The end of its log:\n" + node.logTail());
         });
+    }
+
+    /** Setting the clock returns once the ledgers can judge at that time. */
+    void awaitFirstPlan() {
+        cluster.setClock(start(clock));
     }
 
     LocalCluster local() {

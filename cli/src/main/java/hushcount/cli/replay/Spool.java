@@ -28,6 +28,8 @@ import java.util.TreeMap;
  * the moment that it is opened, so not even a kill leaves listeners' data behind.
  */
 final class Spool implements Closeable {
+    static final int MEMORY_BYTES = 32 << 20;
+
     private final FileChannel file =
             FileChannel.open(Files.createTempFile("hushcount-", ".spool"), READ, WRITE, DELETE_ON_CLOSE);
     private final TreeMap<Integer, Minute> minutes = new TreeMap<>();

@@ -149,7 +149,7 @@ public final class KnownKeysDrafter {
         }
 
         private void readListed(View.Published before, int keyIndex, KnownKeys known) {
-            int minute = PlanPatience.releaseOf(day - 1);
+            int minute = PlanPatience.releaseOf(before.day().number());
             Page page = null;
             do {
                 requireWanted();
@@ -196,7 +196,7 @@ public final class KnownKeysDrafter {
         /** Every key is looked up, played or not, and only its published count is read. */
         private void readUnlisted(View.Published before, List<byte[]> keys, KnownKeys known) {
             requireWanted();
-            int[] minute = {PlanPatience.releaseOf(day - 1)};
+            int[] minute = {PlanPatience.releaseOf(before.day().number())};
             List<KeyCounts> counts = counters.lookUp(view.topology(), before, List.copyOf(keys), minute)
                     .join();
             for (int key = 0; key < keys.size(); key++) {
@@ -214,7 +214,7 @@ public final class KnownKeysDrafter {
             List<Rise> rises = before.day().plan().calibration().rises();
             int[] minutes = IntStream.rangeClosed(0, Rise.periodAt(rises, Activity.MINUTE))
                     .map(period ->
-                            Minutes.firstOf(day - 1) + Math.min(Activity.MINUTE, Rise.lastMinuteOf(rises, period)))
+                            Minutes.firstOf(before.day().number()) + Math.min(Activity.MINUTE, Rise.lastMinuteOf(rises, period)))
                     .toArray();
             List<KeyCounts> counts = keys.isEmpty()
                     ? List.of()

@@ -28,7 +28,7 @@ final class FileChecks {
             Commit commit = archive.contents().commit();
             int day = commit.identity().day();
             Optional<Publication> closing =
-                    view.schedule().day(day).map(known -> known.closing() == null ? known.cutOff() : known.closing());
+                    view.schedule().dayOrStaged(day).map(known -> known.closing() == null ? known.cutOff() : known.closing());
             if (closing.isEmpty() || Match.of(commit, closing.get()) != Match.SAME) {
 
                 throw new DamageException("it is not what this cluster published on a closed day");
