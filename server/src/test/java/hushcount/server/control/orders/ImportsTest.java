@@ -102,7 +102,7 @@ class ImportsTest {
         assertThatThrownBy(() -> stage(counted(FIRST + 5))).hasMessageContaining("not before the cluster's first day");
 
         close(stage(counted(FIRST - 3)));
-        cluster.commit(cluster.state.with(cluster.state.schedule().withoutDaysBefore(FIRST)));
+        cluster.commit(cluster.state.with(cluster.state.schedule().retainingFrom(FIRST).withoutDaysBefore(FIRST)));
         assertThatThrownBy(() -> stage(counted(FIRST - 3))).hasMessageContaining("has had a plan");
     }
 
