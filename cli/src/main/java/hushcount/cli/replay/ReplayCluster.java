@@ -29,29 +29,17 @@ import tools.jackson.databind.JsonNode;
 
 /** A throw-away node on a test clock, which takes sorted events. */
 final class ReplayCluster implements AutoCloseable {
-    private static final int LONGEST_STEP_MINUTES = 4 * Minutes.PER_DAY;
-
-    /** The clock stands at the start of the events' minute. */
-    private static final Duration EARLINESS = Duration.ofMinutes(1);
-
     private static final int DAYS_TO_HAND_OVER = 2;
     private static final int MINUTES_BEFORE_FREEZE = 62;
-    private static final long EVENTS_WORTH_OPTIMIZING = 2_000_000;
+    private static final long EVENTS_WORTH_OPTIMIZING = 100_000;
 
     /** Noise alone can list a known key. It takes one of them to so many standard deviations on one day in 10¹⁶. */
     private static final double BEYOND_NOISE = 10;
 
     private final LocalCluster cluster;
     private final CompletableFuture<Void> failure;
-    private final double fewestEventsForRise;
     private final Map<Integer, List<Key>> keysByDay = new ConcurrentHashMap<>();
-    private int clock;
-
-    /** Of the clock's day. */
-    private long eventsSent;
-
-    /** Whether the caps of the clock's day could rise at any release from now on. */
-    private boolean awaitsRises;
+    private final ReplayClock clock;
 
     interface Task {
         void run() throws IOException;
@@ -68,23 +56,19 @@ final class ReplayCluster implements AutoCloseable {
     }
 
     private ReplayCluster(LocalCluster.Builder builder, Settings settings, int retentionDays, int firstMinute, long events) throws IOException {
-        clock = firstMinute;
-        fewestEventsForRise = settings.privacy().caps().selfSet()
-                ? RiseChooser.fewestListeners(Calibration.of(settings.privacy()))
-                : Double.POSITIVE_INFINITY;
         builder.nodes(1)
-                .settings(new Settings(settings.privacy(), Lateness.of(settings.lateness().limit()), EARLINESS, retentionDays, null, settings.watch()))
-                .testClock(start(clock));
+                .settings(new Settings(settings.privacy(), Lateness.of(settings.lateness().limit()), ReplayClock.EARLINESS, retentionDays, null, settings.watch()))
+                .testClock(start(firstMinute));
         cluster = (events < EVENTS_WORTH_OPTIMIZING ? builder.javaOptions(LocalCluster.QUICK_START) : builder).start();
+        clock = new ReplayClock(cluster, settings, firstMinute);
         LocalNode node = cluster.nodes().getFirst();
         failure = node.onExit().thenApply(_ -> {
             throw new Failure("the throw-away node exited. The end of its log:\n" + node.logTail());
         });
     }
 
-    /** Setting the clock returns once the ledgers can judge at that time. */
     void awaitFirstPlan() {
-        cluster.setClock(start(clock));
+        clock.confirm();
     }
 
     LocalCluster local() {
@@ -110,59 +94,23 @@ final class ReplayCluster implements AutoCloseable {
         return done;
     }
 
-    /**
-     * Sends the events of these days, and ends the last. Each is judged with the clock at its own minute: a verdict
-     * depends on the clock, which forgets ids, so the clock must not depend on other listeners' events.
-     */
+    /** Sends the events of these days, each into its own minute, and ends the last day. */
     void feed(Spool spool, Days days, Destination uploader) throws IOException {
         for (Spool.Minute minute : spool.minutesOf(days)) {
-            moveClock(minute.number);
-            spool.sendTo(uploader, minute);
-            uploader.flush().join();
-            noteSent(minute.events);
+            clock.makeWayFor(minute.number, minute.events);
+            spool.sendTo(
+                    row -> {
+                        clock.noteListenerOf(row);
+                        uploader.add(row);
+                    },
+                    minute);
+            clock.awaitVerdicts(minute.number, uploader.flush());
         }
-        moveClock(days.lastMinute() + 1);
+        clock.moveTo(days.lastMinute() + 1);
     }
 
-    private void noteSent(long events) {
-        if ((double) eventsSent < fewestEventsForRise && (double) (eventsSent + events) >= fewestEventsForRise) {
-            awaitsRises =
-                    privacyOf(Minutes.day(clock)).required("caps_may_rise").asBoolean();
-        }
-        eventsSent += events;
-    }
-
-    /**
-     * A minute must not open before the release that could raise its caps, or the speed of the replay would decide when they
-     * rise. The controller reads that release before it moves the clock.
-     */
-    private void stepWhileCapsMayRise(int minute) {
-        int day = Minutes.day(clock);
-        while (awaitsRises && clock < Math.min(minute, Minutes.lastOf(day))) {
-            clock++;
-            if (Minutes.ofDay(clock) >= RiseChooser.MINUTES_AFTER_RELEASE) {
-                cluster.awaitPublished(start(clock - RiseChooser.MINUTES_AFTER_RELEASE));
-            }
-            cluster.setClock(start(clock));
-        }
-        if (Minutes.day(minute) > day) {
-            awaitsRises = false;
-            eventsSent = 0;
-        }
-    }
-
-    /** A long gap goes in steps, since a day's plan waits for all releases before it and one call cannot wait so long. */
     void moveClock(int minute) {
-        stepWhileCapsMayRise(minute);
-        while (minute - clock > LONGEST_STEP_MINUTES) {
-            clock += LONGEST_STEP_MINUTES;
-            cluster.setClock(start(clock));
-            cluster.awaitPublished(start(clock - 1));
-        }
-        if (minute > clock) {
-            clock = minute;
-            cluster.setClock(start(minute));
-        }
+        clock.moveTo(minute);
     }
 
     /** Hands over each release of the minutes, as soon as it is published. */

@@ -96,7 +96,7 @@ final class Spool implements Closeable {
         return events;
     }
 
-    void sendTo(Destination destination, Minute minute) throws IOException {
+    void sendTo(Intake.Keeper destination, Minute minute) throws IOException {
         for (Extent extent : minute.extents) {
             ByteReader in = new ByteReader(
                     Channels.newInputStream(file.position(extent.start())).readNBytes(extent.length()));
