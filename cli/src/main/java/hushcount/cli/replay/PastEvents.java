@@ -1,5 +1,6 @@
 package hushcount.cli.replay;
 
+import hushcount.cli.api.Failure;
 import hushcount.cli.local.LocalCluster;
 import hushcount.cli.send.Destination;
 import hushcount.cli.send.FileSource;
@@ -12,6 +13,7 @@ import hushcount.client.HushcountClient;
 import hushcount.formats.Minutes;
 import hushcount.server.identity.Genesis;
 import hushcount.server.settings.Settings;
+import hushcount.wire.Verdict;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Instant;
@@ -103,6 +105,7 @@ public final class PastEvents implements Closeable {
                 for (LocalDate day : days) {
                     cluster.complete(List.of(() -> {
                         cluster.feed(spool, only(day), uploader);
+                        requireAllJudged(day);
                         int last = only(day).lastMinute();
                         cluster.follow(last, last, _ -> {});
                         steps.take(cluster.local(), day);
@@ -111,6 +114,13 @@ public final class PastEvents implements Closeable {
             } finally {
                 client.abort();
             }
+        }
+    }
+
+    /** A day that is imported cannot be mended, so it must lack no event for any reason but the caps. */
+    private void requireAllJudged(LocalDate day) {
+        if (totals.unanswered() + totals.of(Verdict.LATE) + totals.of(Verdict.EARLY) > 0) {
+            throw new Failure("some events of " + day + " were not counted, so it was not imported. Report this bug.");
         }
     }
 
