@@ -154,7 +154,7 @@ public final class LocalCluster implements AutoCloseable {
                     create(directory);
                 }
                 cluster = new LocalCluster(this, directory, lock);
-                cluster.launch(resuming);
+                cluster.launch(resuming, original == null ? CATCH_UP_PATIENCE : Duration.ZERO);
                 return cluster;
             } catch (IOException | RuntimeException e) {
                 if (cluster != null) {
@@ -230,7 +230,7 @@ public final class LocalCluster implements AutoCloseable {
                 .toList();
     }
 
-    private void launch(boolean resuming) throws IOException {
+    private void launch(boolean resuming, Duration forCatchingUp) throws IOException {
         Runtime.getRuntime().addShutdownHook(stopOnExit);
         startNodes();
         if (resuming && !nodes.isEmpty()) {
@@ -240,7 +240,7 @@ public final class LocalCluster implements AutoCloseable {
         // Until its copies have heard from their peers, a cluster cannot spare a node. One that needs its operator
         // never gets that far, and must still be served.
         Api operator = api(Role.OPERATOR);
-        Deadline.after(CATCH_UP_PATIENCE).await(() -> holds(() -> isCaughtUp(operator.status())));
+        Deadline.after(forCatchingUp).await(() -> holds(() -> isCaughtUp(operator.status())));
         List<ListedNode> listed = nodes.stream()
                 .map(node -> new ListedNode(
                         node.id(),
