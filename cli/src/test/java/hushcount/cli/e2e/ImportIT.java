@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.cli.api.Api;
 import hushcount.cli.local.LocalCluster;
+import hushcount.fixtures.Eventually;
 import hushcount.server.identity.Role;
 import hushcount.server.settings.SettingsToml;
 import java.io.IOException;
@@ -25,6 +26,9 @@ import tools.jackson.databind.JsonNode;
 class ImportIT {
     private static final Instant MIDNIGHT = Instant.parse("2026-03-06T00:00:00Z");
     private static final Duration FOR_IMPORT = ofMinutes(10);
+    /** With the hint, no day's caps may rise, so no day takes 1,440 steps of the clock. */
+    private static final String SETTINGS = "privacy.epsilon = 20.0\ncaps.expected_events = 20";
+
     private static final int LISTENERS = 3000;
 
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
@@ -37,7 +41,7 @@ class ImportIT {
     void anImportThatIsKilledGoesOnAndItsDaysAreOrdinaryOnes() throws Exception {
         try (LocalCluster started = LocalCluster.builder(work.resolve("cluster"))
                 .nodes(1)
-                .settings(SettingsToml.parse("privacy.epsilon = 20.0"))
+                .settings(SettingsToml.parse(SETTINGS))
                 .testClock(MIDNIGHT.plus(ofMinutes(30)))
                 .javaOptions(LocalCluster.QUICK_START)
                 .start()) {
@@ -46,7 +50,8 @@ class ImportIT {
             Path file = Files.writeString(work.resolve("plays.ndjson"), Play.ndjson(plays()));
 
             Cli.Run killed = startImport(file, "2026-03-04", "2026-03-05");
-            killed.await(() -> killed.err().contains("Imported 2026-03-04"));
+            Eventually.holdsWithin(FOR_IMPORT, () -> killed.err().contains("Imported") || !killed.process().isAlive());
+            assertThat(killed.err()).contains("Imported 2026-03-04");
             killed.process().destroyForcibly().onExit().join();
             JsonNode firstRead = count("hit", "2026-03-04");
 
