@@ -41,7 +41,10 @@ record BucketFiles(Bucket bucket, List<String> names) {
         try (SecretFolder folder = new SecretFolder()) {
             for (String name : names) {
                 // Refusals name their file, so it is called after the object.
-                Path copy = folder.path().resolve("s3-" + name.substring(Math.max(0, name.length() - 60)).replaceAll("[^\\w.=-]", "_"));
+                Path copy = folder.path()
+                        .resolve("s3-"
+                                + name.substring(Math.max(0, name.length() - 60))
+                                        .replaceAll("[^\\w.=-]", "_"));
                 try (InputStream in = bucket.get(name)) {
                     Files.copy(in, copy);
                 }

@@ -44,16 +44,22 @@ import picocli.CommandLine.TypeConversionException;
 @Command(
         name = "import",
         header = "Load past days from files, as ordinary closed days.",
-        description = "It counts them on this machine, under the cluster's settings and catalogue, and reads what 'send'"
-                + " reads. A day spends its budget once, so it can never be imported with other events. After a failure,"
-                + " run the same command again. Needs --dir. The exit codes are those of 'send'.",
-        footer = {"", "Example:", "  hushcount admin --dir prod import plays/*.csv.gz --from 2026-01-01 --to 2026-03-04"},
+        description =
+                "It counts them on this machine, under the cluster's settings and catalogue, and reads what 'send'"
+                        + " reads. A day spends its budget once, so it can never be imported with other events. After a failure,"
+                        + " run the same command again. Needs --dir. The exit codes are those of 'send'.",
+        footer = {"", "Example:", "  hushcount admin --dir prod import plays/*.csv.gz --from 2026-01-01 --to 2026-03-04"
+        },
         sortOptions = false)
 final class ImportCommand implements Callable<Integer> {
     @ParentCommand
     AdminCommand admin = new AdminCommand();
 
-    @Parameters(paramLabel = "FILE", arity = "1..*", description = "The files, or - for standard input. Objects in a bucket are named as in 's3://plays/*.parquet?region=eu-west-1'.")
+    @Parameters(
+            paramLabel = "FILE",
+            arity = "1..*",
+            description =
+                    "The files, or - for standard input. Objects in a bucket are named as in 's3://plays/*.parquet?region=eu-west-1'.")
     List<String> files = List.of();
 
     @Option(names = "--from", paramLabel = "DAY", required = true, description = "The first UTC day.")
@@ -92,7 +98,8 @@ final class ImportCommand implements Callable<Integer> {
         List<FileSource> sources = localFiles();
         List<BucketFiles> buckets = new ArrayList<>();
         for (String address : files.stream().filter(StoreAddress::isMeantBy).toList()) {
-            buckets.add(BucketFiles.find(address, store -> new S3Bucket(store, new StoreCredentials(System::getenv, null))));
+            buckets.add(BucketFiles.find(
+                    address, store -> new S3Bucket(store, new StoreCredentials(System::getenv, null))));
         }
         Api cluster = admin.connection.api(Role.OPERATOR);
         Genesis genesis = new ClusterDirectory(dir).template().genesis();
@@ -104,12 +111,16 @@ final class ImportCommand implements Callable<Integer> {
         try (Refusals refusals = refused.open(sources);
                 PastEvents events = new PastEvents(outlook.settings(), genesis, totals, refusals)) {
             RowRules rules = RowRules.fixed(layout, outlook.settings().privacy().fields(), true);
-            events.read(reader -> {
-                sources.forEach(reader);
-                for (BucketFiles bucket : buckets) {
-                    bucket.forEach(reader);
-                }
-            }, rules, from, endOfInput(outlook));
+            events.read(
+                    reader -> {
+                        sources.forEach(reader);
+                        for (BucketFiles bucket : buckets) {
+                            bucket.forEach(reader);
+                        }
+                    },
+                    rules,
+                    from,
+                    endOfInput(outlook));
             requireSound(events, outlook.imported());
             if (dryRun) {
                 days().forEach(day -> System.out.println(day + "  " + Totals.grouped(events.eventsOf(day))));

@@ -1,7 +1,6 @@
 package hushcount.cli.replay;
 
 import hushcount.cli.send.Destination;
-import hushcount.cli.send.FileSource;
 import hushcount.cli.send.Progress;
 import hushcount.cli.send.Receipt;
 import hushcount.cli.send.Refusals;
@@ -10,11 +9,8 @@ import hushcount.cli.send.RowRules;
 import hushcount.cli.send.Totals;
 import hushcount.formats.Minutes;
 import java.io.IOException;
-import java.time.LocalDate;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
-import org.jspecify.annotations.Nullable;
 
 /** Keeps the events of the wanted time, and accounts for every other record. */
 final class Intake implements Destination {

@@ -94,9 +94,11 @@ public final class PastEvents implements Closeable {
     public void count(List<LocalDate> days, Steps steps) throws IOException, InterruptedException {
         long events = days.stream().mapToLong(this::eventsOf).sum();
         long readBefore = totals.read();
-        try (ReplayCluster cluster = ReplayCluster.standingInFor(genesis, settings, only(days.getFirst()).first(), events);
-                Progress _ = new Progress(() -> Progress.bar((double) (totals.read() - readBefore) / Math.max(1, events))
-                        + "  " + Totals.grouped(totals.read() - readBefore) + " events counted")) {
+        try (ReplayCluster cluster = ReplayCluster.standingInFor(
+                        genesis, settings, only(days.getFirst()).first(), events);
+                Progress _ =
+                        new Progress(() -> Progress.bar((double) (totals.read() - readBefore) / Math.max(1, events))
+                                + "  " + Totals.grouped(totals.read() - readBefore) + " events counted")) {
             steps.begin(cluster.local());
             cluster.awaitFirstPlan();
             HushcountClient client = cluster.local().client().connect();

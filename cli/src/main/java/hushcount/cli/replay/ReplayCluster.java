@@ -9,15 +9,12 @@ import hushcount.cli.read.ReleaseWalk;
 import hushcount.cli.send.Destination;
 import hushcount.formats.Minutes;
 import hushcount.formats.output.RowFormat;
-import hushcount.privacy.Calibration;
 import hushcount.privacy.Publishing;
-import hushcount.privacy.adaptive.RiseChooser;
 import hushcount.server.identity.Genesis;
 import hushcount.server.identity.Role;
 import hushcount.server.settings.Lateness;
 import hushcount.server.settings.Settings;
 import java.io.IOException;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
@@ -47,17 +44,35 @@ final class ReplayCluster implements AutoCloseable {
 
     /** @param awaitsCatalogue whether to start just before the first day's plan is frozen, so that a catalogue can be stored for it */
     ReplayCluster(Settings settings, int firstDay, long events, boolean awaitsCatalogue) throws IOException {
-        this(LocalCluster.temporary(), settings, 0, Minutes.firstOf(firstDay) - (awaitsCatalogue ? MINUTES_BEFORE_FREEZE : 0), events);
+        this(
+                LocalCluster.temporary(),
+                settings,
+                0,
+                Minutes.firstOf(firstDay) - (awaitsCatalogue ? MINUTES_BEFORE_FREEZE : 0),
+                events);
     }
 
     /** One whose closed days another cluster can take. It keeps only the last of them, so that its disk does not grow with the days. */
     static ReplayCluster standingInFor(Genesis other, Settings settings, int firstDay, long events) throws IOException {
-        return new ReplayCluster(LocalCluster.temporary().standingInFor(other), settings, DAYS_TO_HAND_OVER, Minutes.firstOf(firstDay), events);
+        return new ReplayCluster(
+                LocalCluster.temporary().standingInFor(other),
+                settings,
+                DAYS_TO_HAND_OVER,
+                Minutes.firstOf(firstDay),
+                events);
     }
 
-    private ReplayCluster(LocalCluster.Builder builder, Settings settings, int retentionDays, int firstMinute, long events) throws IOException {
+    private ReplayCluster(
+            LocalCluster.Builder builder, Settings settings, int retentionDays, int firstMinute, long events)
+            throws IOException {
         builder.nodes(1)
-                .settings(new Settings(settings.privacy(), Lateness.of(settings.lateness().limit()), ReplayClock.EARLINESS, retentionDays, null, settings.watch()))
+                .settings(new Settings(
+                        settings.privacy(),
+                        Lateness.of(settings.lateness().limit()),
+                        ReplayClock.EARLINESS,
+                        retentionDays,
+                        null,
+                        settings.watch()))
                 .testClock(start(firstMinute));
         cluster = (events < EVENTS_WORTH_OPTIMIZING ? builder.javaOptions(LocalCluster.QUICK_START) : builder).start();
         clock = new ReplayClock(cluster, settings, firstMinute);

@@ -113,7 +113,12 @@ public final class ReplayCommand implements Callable<Integer> {
         RowRules rules = RowRules.fixed(layout, fields, true);
         try (Refusals refusals = refused.open(sources);
                 Spool spool = new Spool(fields, refusals.needsRecords(), Spool.MEMORY_BYTES)) {
-            Intake intake = new Intake(spool::add, totals, refusals, from == null ? Long.MIN_VALUE : midnightOf(from), to == null ? Long.MAX_VALUE : midnightOf(to.plusDays(1)));
+            Intake intake = new Intake(
+                    spool::add,
+                    totals,
+                    refusals,
+                    from == null ? Long.MIN_VALUE : midnightOf(from),
+                    to == null ? Long.MAX_VALUE : midnightOf(to.plusDays(1)));
             intake.read(sources::forEach, rules);
             requireCreatable(out.normalize());
             DayChoice choice = new DayChoice(spool.finish(), number(from), number(to));

@@ -4,7 +4,6 @@ import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import hushcount.cli.send.Destination;
 import hushcount.cli.send.Row;
 import hushcount.formats.Minutes;
 import hushcount.wire.ByteReader;

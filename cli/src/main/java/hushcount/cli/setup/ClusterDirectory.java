@@ -83,7 +83,12 @@ public record ClusterDirectory(Path root) {
         create(nodes, settings, testClock, plainHttp, genesis -> genesis.under(ceiling));
     }
 
-    public void create(List<NodeAddress> nodes, Settings settings, @Nullable Instant testClock, boolean plainHttp, UnaryOperator<Genesis> finish)
+    public void create(
+            List<NodeAddress> nodes,
+            Settings settings,
+            @Nullable Instant testClock,
+            boolean plainHttp,
+            UnaryOperator<Genesis> finish)
             throws IOException {
         if (exists()) {
             throw new Failure(
@@ -96,7 +101,8 @@ public record ClusterDirectory(Path root) {
         List<Token> tokens = Stream.of(Role.INGEST, Role.ANALYST, Role.OPERATOR)
                 .map(role -> Token.of(role.name().toLowerCase(Locale.ROOT), role, secrets.of(role)))
                 .toList();
-        Genesis genesis = finish.apply(Genesis.create(nodes, settings, tokens, testClock == null ? null : testClock.toEpochMilli()));
+        Genesis genesis = finish.apply(
+                Genesis.create(nodes, settings, tokens, testClock == null ? null : testClock.toEpochMilli()));
 
         // Written aside, so that an interrupted run leaves no half of a cluster.
         ClusterDirectory draft = new ClusterDirectory(root.resolve(".draft"));

@@ -25,9 +25,12 @@ class BucketFilesTest {
         Bucket onlyLists = (Bucket) Proxy.newProxyInstance(
                 Bucket.class.getClassLoader(), new Class<?>[] {Bucket.class}, (_, _, prefix) -> {
                     TreeMap<String, Long> sizes = new TreeMap<>();
-                    OBJECTS.stream().filter(name -> name.startsWith((String) prefix[0])).forEach(name -> sizes.put(name, 1L));
+                    OBJECTS.stream()
+                            .filter(name -> name.startsWith((String) prefix[0]))
+                            .forEach(name -> sizes.put(name, 1L));
                     return sizes;
                 });
-        return BucketFiles.find("s3://plays/" + pattern + "?region=eu-west-1", _ -> onlyLists).names();
+        return BucketFiles.find("s3://plays/" + pattern + "?region=eu-west-1", _ -> onlyLists)
+                .names();
     }
 }

@@ -50,7 +50,9 @@ class ImportIT {
             Path file = Files.writeString(work.resolve("plays.ndjson"), Play.ndjson(plays()));
 
             Cli.Run killed = startImport(file, "2026-03-04", "2026-03-05");
-            Eventually.holdsWithin(FOR_IMPORT, () -> killed.err().contains("Imported") || !killed.process().isAlive());
+            Eventually.holdsWithin(
+                    FOR_IMPORT,
+                    () -> killed.err().contains("Imported") || !killed.process().isAlive());
             assertThat(killed.err()).contains("Imported 2026-03-04");
             killed.process().destroyForcibly().onExit().join();
             JsonNode firstRead = count("hit", "2026-03-04");
@@ -77,7 +79,8 @@ class ImportIT {
         assertNear(count("hit", "2026-03-05"), 2 * LISTENERS);
         assertNear(count("hit", "2026-03-05T11:59:00Z"), 0);
         assertNear(count("night", "2026-03-05"), 0);
-        assertThat(count("night", "2026-03-05").required("incomplete").asBoolean()).isTrue();
+        assertThat(count("night", "2026-03-05").required("incomplete").asBoolean())
+                .isTrue();
 
         JsonNode budget = analyst.read("/v1/privacy/budget").require();
         assertThat(budget.required("days").asInt()).isEqualTo(3);
@@ -86,16 +89,23 @@ class ImportIT {
 
     private void otherEventsAndOtherDaysAreRefused() throws IOException {
         Path other = Files.writeString(work.resolve("other.ndjson"), Play.ndjson(plays().subList(1, LISTENERS)));
-        startImport(other, "2026-03-03", "2026-03-04").finish().failsWith("2026-03-04 is in already, with other events");
+        startImport(other, "2026-03-03", "2026-03-04")
+                .finish()
+                .failsWith("2026-03-04 is in already, with other events");
         startImport(other, "2026-03-04", "2026-03-06").finish().failsWith("2026-03-06 cannot be imported");
-        assertThat(analyst.get("/v1/counts?track=hit&region=US&minute=2026-03-03").status()).isEqualTo(404);
+        assertThat(analyst.get("/v1/counts?track=hit&region=US&minute=2026-03-03")
+                        .status())
+                .isEqualTo(404);
     }
 
     /** The first live day has no events, so only the import can have given the next one known keys. */
     private void eachPlanLearnsFromTheLastImportedDay() {
         cluster.setClock(MIDNIGHT.plus(ofDays(1)));
         assertThat(List.of("04", "05", "06", "07"))
-                .map(day -> analyst.read("/v1/privacy?day=2026-03-" + day).require().required("known_keys").asBoolean())
+                .map(day -> analyst.read("/v1/privacy?day=2026-03-" + day)
+                        .require()
+                        .required("known_keys")
+                        .asBoolean())
                 .containsExactly(false, true, false, true);
     }
 
@@ -104,7 +114,8 @@ class ImportIT {
     }
 
     private JsonNode count(String track, String minute) {
-        return analyst.read("/v1/counts?region=US&track=" + track + "&minute=" + minute).require();
+        return analyst.read("/v1/counts?region=US&track=" + track + "&minute=" + minute)
+                .require();
     }
 
     /** Noise strays eight standard deviations once in 10¹⁵ times. */

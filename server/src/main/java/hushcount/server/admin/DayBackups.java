@@ -109,7 +109,8 @@ public interface DayBackups {
             Token caller,
             boolean keepOwnToken,
             boolean shardsInStore,
-            boolean dayNamed, @Nullable String importedInput) {}
+            boolean dayNamed,
+            @Nullable String importedInput) {}
 
     /**
      * What restoring the controller's file came to.

@@ -212,7 +212,10 @@ public final class SealedBackups implements DayBackups {
             } else {
                 View view = await(controller.freshView());
                 days.shard(
-                        view, archived(part, view.schedule().dayOrStaged(part.day())), part.shard(), out -> cipher.open(file, fileKey(upload), in, out));
+                        view,
+                        archived(part, view.schedule().dayOrStaged(part.day())),
+                        part.shard(),
+                        out -> cipher.open(file, fileKey(upload), in, out));
             }
             return leftOut.map(reason -> Map.of(LEFT_OUT, reason)).orElse(Map.of("restored", file));
         } catch (AuthenticatedStream.BrokenSealException | DamageException e) {

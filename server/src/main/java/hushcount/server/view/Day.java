@@ -55,7 +55,7 @@ public record Day(
         @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_DEFAULT)
         boolean pricesGivenUp,
 
-@JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String importedInput) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String importedInput) {
     /**
      * Where a day stands. A day has a record from when its plan is frozen until it is erased, and these are all its transitions:
      *
@@ -120,7 +120,8 @@ public record Day(
                 List.of(),
                 false,
                 null,
- false, null);
+                false,
+                null);
     }
 
     /** One that lets no day expire. */
@@ -250,7 +251,8 @@ public record Day(
                 edit.orderedRises,
                 edit.offloaded,
                 edit.cutOff,
-                edit.pricesGivenUp, edit.importedInput);
+                edit.pricesGivenUp,
+                edit.importedInput);
     }
 
     /** The components that can change. */
@@ -272,6 +274,7 @@ public record Day(
         @Nullable
         Publication cutOff = cutOff();
 
- @Nullable String importedInput = importedInput();
+        @Nullable
+        String importedInput = importedInput();
     }
 }

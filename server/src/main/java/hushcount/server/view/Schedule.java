@@ -46,7 +46,7 @@ public record Schedule(
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Duration lateness,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable StoreWriter writer,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Incident> incidents,
- @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable StagedImport importing) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable StagedImport importing) {
     /** Days that follow each other under the same parameters. */
     public record Spending(int firstDay, int lastDay, Parameters parameters) {}
 
@@ -69,7 +69,9 @@ public record Schedule(
                 null,
                 null,
                 null,
-                null, List.of(), null);
+                null,
+                List.of(),
+                null);
     }
 
     /** The next version, with other days. */
@@ -273,7 +275,8 @@ public record Schedule(
                 next.store,
                 next.lateness,
                 next.writer,
-                next.incidents, next.importing);
+                next.incidents,
+                next.importing);
     }
 
     /** The components of the next version. */
@@ -299,6 +302,7 @@ public record Schedule(
         @Nullable
         StoreWriter writer = writer();
 
- @Nullable StagedImport importing = importing();
+        @Nullable
+        StagedImport importing = importing();
     }
 }

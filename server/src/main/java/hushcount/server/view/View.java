@@ -87,7 +87,8 @@ public record View(long version, Topology topology, Schedule schedule, Progress 
 
     /** Whether the newest publication, or the lack of one, really is the newest that anyone has seen. */
     public boolean latestKnown() {
-        return progress.latestKnown() && (progress.published() != null || !mayHavePredecessor() || hasImportsBeforeItsStart());
+        return progress.latestKnown()
+                && (progress.published() != null || !mayHavePredecessor() || hasImportsBeforeItsStart());
     }
 
     /** Whether it knows every day that it ever ran on: it is not halted, and was never rolled back, abandoned a day or replaced a lost cluster. */

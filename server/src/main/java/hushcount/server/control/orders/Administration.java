@@ -90,7 +90,8 @@ public record Administration(
             case AdminRequest.ShowMaintenance() -> unchanged(new Maintenance(state, nodeReports).describe());
             case AdminRequest.AddIncident(Incident incident) -> new Incidents(state).add(incident);
             case AdminRequest.RemoveIncident(Incident incident) -> new Incidents(state).remove(incident);
-            case AdminRequest.CheckImport(LocalDate from, LocalDate to) -> unchanged(new Imports(state).outlook(from, to));
+            case AdminRequest.CheckImport(LocalDate from, LocalDate to) ->
+                unchanged(new Imports(state).outlook(from, to));
             case AdminRequest.ListIncidents() -> new Incidents(state).list();
             case AdminRequest.ShowTrouble() -> unchanged(new Triage(state, nodeReports, overdue).examine());
             case AdminRequest.GiveUp(String node) -> giveUp(node);
@@ -119,7 +120,9 @@ public record Administration(
         ClosedDay backup = order.day();
         if (order.importVersion() != null) {
             Imports imports = new Imports(state);
-            return order.shardsAreIn() ? imports.close(backup.day(), order.importVersion()) : imports.stage(backup.day());
+            return order.shardsAreIn()
+                    ? imports.close(backup.day(), order.importVersion())
+                    : imports.stage(backup.day());
         }
         String day = Minutes.formatDay(backup.day().number());
         if (order.shardsAreIn() && backup.longerIn(state.schedule()).isPresent()) {

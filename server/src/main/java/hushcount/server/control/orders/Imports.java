@@ -120,7 +120,8 @@ record Imports(ControllerState state) {
         }
         StoredCatalogue stored = state.schedule().catalogue();
         String frozen = day.plan().catalogue();
-        if (!SpentBudget.covers(state.policy().settings().privacy(), day.spending().parameters())
+        if (!SpentBudget.covers(
+                        state.policy().settings().privacy(), day.spending().parameters())
                 || (frozen != null && (stored == null || !frozen.equals(stored.file())))) {
             throw new Refusal(409, "The budget or the catalogue has changed during the import. Run it again.");
         }
@@ -140,7 +141,8 @@ record Imports(ControllerState state) {
         if (!state.view().hasUnbrokenHistory()) {
             throw new Refusal(
                     409,
-                    name + " cannot be imported: this cluster is halted, or has abandoned or lost days, so it cannot be sure"
+                    name
+                            + " cannot be imported: this cluster is halted, or has abandoned or lost days, so it cannot be sure"
                             + " which days have spent their budget.");
         }
         if (day < Math.max(state.schedule().firstRetainedDay(), Retention.firstAdmittedDay(state))) {

@@ -60,7 +60,7 @@ public final class CapPlanner {
             if (!patience.wasSkipped(day.number())) {
                 View.Standing standing = state.view().standing(PlanPatience.releaseOf(day.number()));
                 if (patience.await(state, days.getLast().number()) || askedDay != day.number()) {
- askedDay = day.number();
+                    askedDay = day.number();
                     asked = null;
                 }
                 activity = standing instanceof View.Published published ? lookUp(state, published) : null;

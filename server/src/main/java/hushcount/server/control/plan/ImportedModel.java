@@ -19,7 +19,8 @@ final class ImportedModel {
             return Optional.empty();
         }
         return view.schedule().days().reversed().stream()
-                .takeWhile(earlier -> earlier.number() >= Math.max(first - MOST_DAYS_BEFORE, view.schedule().firstRetainedDay()))
+                .takeWhile(earlier -> earlier.number()
+                        >= Math.max(first - MOST_DAYS_BEFORE, view.schedule().firstRetainedDay()))
                 .filter(earlier -> earlier.importedInput() != null)
                 .findFirst();
     }

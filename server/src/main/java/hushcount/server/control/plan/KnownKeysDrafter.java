@@ -213,8 +213,8 @@ public final class KnownKeysDrafter {
         private Estimator.Published lookUp(View.Published before, List<byte[]> keys) {
             List<Rise> rises = before.day().plan().calibration().rises();
             int[] minutes = IntStream.rangeClosed(0, Rise.periodAt(rises, Activity.MINUTE))
-                    .map(period ->
-                            Minutes.firstOf(before.day().number()) + Math.min(Activity.MINUTE, Rise.lastMinuteOf(rises, period)))
+                    .map(period -> Minutes.firstOf(before.day().number())
+                            + Math.min(Activity.MINUTE, Rise.lastMinuteOf(rises, period)))
                     .toArray();
             List<KeyCounts> counts = keys.isEmpty()
                     ? List.of()

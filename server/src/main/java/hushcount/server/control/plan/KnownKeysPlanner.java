@@ -39,7 +39,10 @@ public final class KnownKeysPlanner {
 
     /** All that a draft is made from. */
     private record Order(
-            int day, int modelDay, Parameters parameters, @Nullable StoredCatalogue catalogue) {}
+            int day,
+            int modelDay,
+            Parameters parameters,
+            @Nullable StoredCatalogue catalogue) {}
 
     private final KnownKeysDrafter drafter;
     private final PlanPatience patience;

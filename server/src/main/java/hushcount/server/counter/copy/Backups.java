@@ -177,7 +177,8 @@ public final class Backups {
         ShardStore store = held.get();
         receiving.lock();
         try {
-            // Read under the lock, so that the archive of an earlier try at an import never replaces that of a later one.
+            // Read under the lock, so that the archive of an earlier try at an import never replaces that of a later
+            // one.
             View view = Objects.requireNonNull(views.current());
             peerFiles.copy(
                     sender, KIND, "", store.directory.scratch("restore"), PeerFiles.bytesOf(store, day), file -> {

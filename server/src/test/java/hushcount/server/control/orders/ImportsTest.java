@@ -70,7 +70,10 @@ class ImportsTest {
                 StagedImport staged = cluster.state.schedule().importing();
                 try {
                     switch (random.nextInt(4)) {
-                        case 0 -> cluster.commit(imports().stage(tries.get(random.nextInt(tries.size()))).next());
+                        case 0 ->
+                            cluster.commit(imports()
+                                    .stage(tries.get(random.nextInt(tries.size())))
+                                    .next());
                         case 1 -> {
                             if (staged != null) {
                                 archives.put(staged.day().number(), staged.day());
@@ -88,7 +91,9 @@ class ImportsTest {
                 }
                 for (Day day : cluster.state.schedule().days()) {
                     if (day.closed()) {
-                        assertThat(day).isEqualTo(archives.get(day.number())).isEqualTo(shown.computeIfAbsent(day.number(), _ -> day));
+                        assertThat(day)
+                                .isEqualTo(archives.get(day.number()))
+                                .isEqualTo(shown.computeIfAbsent(day.number(), _ -> day));
                     }
                 }
             }
@@ -102,17 +107,20 @@ class ImportsTest {
         assertThatThrownBy(() -> stage(counted(FIRST + 5))).hasMessageContaining("not before the cluster's first day");
 
         close(stage(counted(FIRST - 3)));
-        cluster.commit(cluster.state.with(cluster.state.schedule().retainingFrom(FIRST).withoutDaysBefore(FIRST)));
+        cluster.commit(
+                cluster.state.with(cluster.state.schedule().retainingFrom(FIRST).withoutDaysBefore(FIRST)));
         assertThatThrownBy(() -> stage(counted(FIRST - 3))).hasMessageContaining("has had a plan");
     }
 
     @Test
     void aClusterThatMayHaveForgottenAnImportTakesNoMore() {
         StagedImport staged = stage(counted(FIRST - 3));
-        cluster.commit(Calendar.noticeRollback(cluster.state, 0, cluster.state.version() + 1).orElseThrow());
+        cluster.commit(Calendar.noticeRollback(cluster.state, 0, cluster.state.version() + 1)
+                .orElseThrow());
         assertThatThrownBy(() -> close(staged)).hasMessageContaining("abandoned or lost days");
 
-        cluster.commit(Calendar.abandon(cluster.state, FIRST + 1, cluster.state.topology().roster().nodes()));
+        cluster.commit(Calendar.abandon(
+                cluster.state, FIRST + 1, cluster.state.topology().roster().nodes()));
         assertThatThrownBy(() -> outlook(FIRST - 3, FIRST - 3)).hasMessageContaining("abandoned or lost days");
     }
 
@@ -125,12 +133,16 @@ class ImportsTest {
         close(stage(counted(FIRST - 1)));
         int last = Minutes.lastOf(FIRST - 1);
         assertThat(cluster.state.schedule().incidents())
-                .isEqualTo(markedMinutes == 0 ? List.of() : List.of(new Incident(last - markedMinutes + 1, last, Map.of())));
+                .isEqualTo(
+                        markedMinutes == 0
+                                ? List.of()
+                                : List.of(new Incident(last - markedMinutes + 1, last, Map.of())));
     }
 
     @Test
     void aLargerBudgetThanTheSettingsAndAnUnfinishedUpgradeAreRefused() {
-        assertThatThrownBy(() -> stage(counted(FIRST - 2, Parameters.DEFAULT.withEpsilon(3)))).hasMessageContaining("budget");
+        assertThatThrownBy(() -> stage(counted(FIRST - 2, Parameters.DEFAULT.withEpsilon(3))))
+                .hasMessageContaining("budget");
 
         cluster.state = cluster.state.withNext(cluster.state.topology().roster().with(Level.at(5)));
         assertThatThrownBy(() -> outlook(FIRST - 2, FIRST - 2)).hasMessageContaining("finalize");
@@ -141,7 +153,8 @@ class ImportsTest {
     }
 
     private Day counted(int number, Parameters parameters) {
-        DayPlan plan = new DayPlan(number, Calibration.of(parameters), new DaySecret("%064x".formatted(++secretsDrawn)));
+        DayPlan plan =
+                new DayPlan(number, Calibration.of(parameters), new DaySecret("%064x".formatted(++secretsDrawn)));
         int shards = cluster.state.topology().counters().size();
         Publication closing = new Publication(Minutes.lastOf(number), Collections.nCopies(shards, (long) secretsDrawn));
         return new Day(plan, Lateness.DAY, Duration.ZERO, true, closing)
