@@ -22,15 +22,15 @@ The functions in SQL are a third copy of the intervals' formulas, after Java's a
 ## Speed
 
 `experiments/postgres-lag/run` publishes 100,000 listed keys on one node, and times each release from when the cluster serves it until
-the export has committed it. PostgreSQL 15 had its default settings. All three shared 19 cores with other work, at a load of about 100.
+the export has committed it. PostgreSQL 15 had its default settings. All three shared 19 cores with other work.
 
-| Release | Seconds |
-|---|---|
-| The first, with the command's start and the catalogue | 27.5 |
-| Ordinary minutes, in order | 13.0, 8.1, 7.7, 6.2, 5.5, 7.6 |
-| An hour's end; a day's end | 14.6; 13.9 |
+| Release | Seconds, at a load of about 100 | In a second run, as the load fell to 38 |
+|---|---|---|
+| The first, with the command's start and the catalogue | 27.5 | 4.5 |
+| Ordinary minutes, in order | 13.0, 8.1, 7.7, 6.2, 5.5, 7.6 | 2.5, 2.2, 2.2, 2.4, 3.2, 3.1 |
+| An hour's end; a day's end | 14.6; 13.9 | 4.4; 7.6 |
 
-The aim is 10 s. Four of the nine missed it at that load. No run has been made on a quiet machine.
+The aim is 10 s. Four of the first run's nine missed it. No run has been made on a quiet machine.
 
 ## What went wrong
 
@@ -40,4 +40,4 @@ The aim is 10 s. Four of the nine missed it at that load. No run has been made o
 ## Superset
 
 Superset 4.1.2 connected as a label's role. Its chart queries of `label_daily` and of the guide's `last_week` gave exactly the figures and intervals of `get`.
-They were made through its HTTP interface, not in a browser. It accepted a weekly report, but creating an alert gave a 500, and no mail was sent.
+They were made through its HTTP interface, not in a browser. It accepted a weekly report, but refused an alert on the same chart, since the trial's script named no `creation_method`. No mail was sent.
