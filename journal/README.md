@@ -29,6 +29,7 @@ bug of the last round of testing: who found it, its cause, the fix and the test.
 | | [connector-commits.md](connector-commits.md) | One owner for the offsets that the Kafka connector commits |
 | | [parquet-input.md](parquet-input.md) | Reading Parquet, and what it costs |
 | | [postgresql.md](postgresql.md) | Keeping the published figures in PostgreSQL |
+| | [import.md](import.md) | Loading past days without a second budget |
 | | [event-parsing.md](event-parsing.md) | Why JSON and CSV have parsers of their own |
 | | [rpc.md](rpc.md) | Selector threads against virtual threads, dead peers, and certificates |
 | Ledgers | [ledger.md](ledger.md) | One kind of log entry, pacing, splits, and the rows' way to the counters |
