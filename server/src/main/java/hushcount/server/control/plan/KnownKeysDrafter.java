@@ -4,11 +4,14 @@ import hushcount.env.Environment;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Activity;
 import hushcount.privacy.Calibration;
+import hushcount.privacy.ListingLadder;
 import hushcount.privacy.Parameters;
+import hushcount.privacy.Prices;
 import hushcount.privacy.Publishing;
 import hushcount.privacy.Rise;
 import hushcount.privacy.Tallies;
 import hushcount.privacy.adaptive.KnownKeys;
+import hushcount.privacy.adaptive.LookUps;
 import hushcount.privacy.adaptive.PriceChooser;
 import hushcount.privacy.estimate.Estimator;
 import hushcount.privacy.estimate.HeavyListening;
@@ -30,13 +33,13 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalDouble;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Future;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +52,6 @@ public final class KnownKeysDrafter {
     /** A release date is a local one, and most releases have had their rise a few days after it. */
     private static final List<Integer> DAYS_TO_RELEASE = List.of(0, 1, -1, -2);
 
-    private static final int LOOK_UPS_AT_ONCE = 8192;
 
     private final Environment env;
     private final KeyHasher hasher;
@@ -58,6 +60,9 @@ public final class KnownKeysDrafter {
     private final HeapLender heap;
     private CompletableFuture<Choice> newest = CompletableFuture.completedFuture(Choice.NONE);
     private CompletableFuture<Choice> written = newest;
+
+    /** Whether the newest draft is to go on without the rest of the catalogue. */
+    private volatile boolean hurried;
 
     public KnownKeysDrafter(
             Environment env, KeyHasher hasher, CounterReader counters, SharedFiles files, HeapLender heap) {
@@ -73,6 +78,7 @@ public final class KnownKeysDrafter {
         CompletableFuture<Choice> result = new CompletableFuture<>();
         newest.cancel(false);
         newest = result;
+        hurried = false;
         Draft draft = new Draft(view, parameters, day, result);
         written = written.handleAsync((_, _) -> draft.write(before), env::spawn);
         var _ = written.thenCompose(draft::share).whenComplete((choice, failure) -> {
@@ -83,6 +89,11 @@ public final class KnownKeysDrafter {
             }
         });
         return result;
+    }
+
+    /** Going through a large catalogue takes minutes. The newest draft then makes do with what it has found. */
+    void hurry() {
+        hurried = true;
     }
 
     private static List<String> firstThatFit(Stream<String> items) {
@@ -133,19 +144,14 @@ public final class KnownKeysDrafter {
                         .filter(keyIndex ->
                                 published.day().plan().calibration().publishing(keyIndex) == Publishing.MINUTELY)
                         .forEach(keyIndex -> readListed(published, keyIndex, known));
-                prices = readTallies(published, known);
+                prices = choosePrices(published, fits ? catalogue : Catalogue.EMPTY, known);
             }
             List<String> releases = firstThatFit(DAYS_TO_RELEASE.stream()
                     .filter(_ -> fits)
                     .flatMap(ahead -> catalogue.itemsReleasedOn(day + ahead)));
-            List<String> all = fits
-                            && catalogue.rows() <= KnownKeys.MOST_IN_SET
-                            && catalogue.items().mapToLong(String::length).sum() <= KnownKeys.MOST_CHARACTERS_IN_SET
-                    ? catalogue.items().toList()
-                    : List.of();
             String table =
                     prices.prices().isEmpty() ? null : files.add(prices.prices().toBytes());
-            return new Choice(save(known, releases, all), known.ladderOf(0), table, prices.meanPrice());
+            return new Choice(save(known, releases), ListingLadder.endingAt(known.thresholdOf(0)), table, prices.meanPrice());
         }
 
         private void readListed(View.Published before, int keyIndex, KnownKeys known) {
@@ -161,50 +167,47 @@ public final class KnownKeysDrafter {
         }
 
         /** The refused share sets the thresholds, and the counted events tell what prices would cost. */
-        private PriceChooser.Choice readTallies(View.Published before, KnownKeys known) {
+        private PriceChooser.Choice choosePrices(View.Published before, Catalogue catalogue, KnownKeys known) {
             Calibration calibration = before.day().plan().calibration();
             Parameters earlier = calibration.parameters();
             if (!earlier.estimation().enabled()) {
                 return PriceChooser.Choice.NONE;
             }
+            Estimator.Published levels = lookUp(before, HeavyListening.keys(earlier));
             Estimator everyone = Estimators.ofEveryone(
-                    calibration,
-                    0,
-                    0,
-                    lookUp(before, Tallies.keys(earlier, 0, List.of())),
-                    lookUp(before, HeavyListening.keys(earlier)));
+                    calibration, 0, 0, lookUp(before, Tallies.keys(earlier, 0, List.of())), levels);
+            Activity activity = HeavyListening.keys(earlier).size() < Activity.LEVELS
+                    ? null
+                    : Activity.published(
+                            calibration,
+                            IntStream.range(0, Activity.LEVELS)
+                                    .mapToObj(level -> levels.tally(level, Activity.MINUTE))
+                                    .toList());
             everyone.mostRefusedShare(Activity.MINUTE)
-                    .ifPresent(refused -> known.addRefusedShare(calibration, refused));
+                    .ifPresent(refused -> known.addRefusedShare(calibration, refused, activity));
             OptionalDouble counted = everyone.countedEvents(Activity.MINUTE);
             if (counted.isEmpty()) {
                 return PriceChooser.Choice.NONE;
             }
-            List<byte[]> batch = new ArrayList<>();
-            known.forEachToLookUp(calibration, key -> {
-                batch.add(key);
-                if (batch.size() == LOOK_UPS_AT_ONCE) {
-                    readUnlisted(before, batch, known);
-                    batch.clear();
-                }
-            });
-            if (!batch.isEmpty()) {
-                readUnlisted(before, batch, known);
-            }
+            Prices earlierPrices = counters.priceTables()
+                    .pricesOf(calibration)
+                    .orElseThrow(() -> new IllegalStateException("this node has no copy of the day before's prices yet"));
+            known.lookUp(
+                    new LookUps(calibration, earlierPrices, (keys, counts) -> readUnlisted(before, keys, counts)),
+                    () -> catalogue.items().takeWhile(_ -> !hurried),
+                    catalogue.rows());
             return known.choosePrices(counted.getAsDouble());
         }
 
         /** Every key is looked up, played or not, and only its published count is read. */
-        private void readUnlisted(View.Published before, List<byte[]> keys, KnownKeys known) {
+        private void readUnlisted(View.Published before, List<byte[]> keys, ObjLongConsumer<byte[]> unlisted) {
             requireWanted();
             int[] minute = {PlanPatience.releaseOf(before.day().number())};
-            List<KeyCounts> counts = counters.lookUp(view.topology(), before, List.copyOf(keys), minute)
+            List<KeyCounts> counts = counters.lookUp(view.topology(), before, keys, minute)
                     .join();
             for (int key = 0; key < keys.size(); key++) {
                 if (!counts.get(key).listed(0)) {
-                    known.addUnlisted(
-                            before.day().plan().calibration(),
-                            keys.get(key),
-                            counts.get(key).count(0));
+                    unlisted.accept(keys.get(key), counts.get(key).count(0));
                 }
             }
         }
@@ -222,11 +225,11 @@ public final class KnownKeysDrafter {
             return (position, minute) -> counts.get(position).count(Rise.periodAt(rises, minute));
         }
 
-        private @Nullable String save(KnownKeys known, List<String> releases, List<String> all) throws IOException {
+        private @Nullable String save(KnownKeys known, List<String> releases) throws IOException {
             Path path = files.draft();
             try {
                 try (KnownKeysFile.Writer file = new KnownKeysFile.Writer(path)) {
-                    known.choose(releases, all, (key, deviations) -> {
+                    known.choose(releases, (key, deviations) -> {
                         requireWanted();
                         file.add(hasher.hash(key), key, deviations);
                     });

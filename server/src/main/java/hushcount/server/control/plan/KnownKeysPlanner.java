@@ -95,7 +95,11 @@ public final class KnownKeysPlanner {
         }
         boolean underWay = draft != null && !draft.isDone();
         long spent = patience.timesSpent(state, nowMillis);
-        if (underWay ? spent >= 2 : spent >= 1 && (coming || draft != null)) {
+        if (underWay && spent >= 1) {
+            drafter.hurry();
+        }
+        // Going through a catalogue may have taken up all of the first wait.
+        if (underWay ? spent >= (catalogue == null ? 2 : 3) : spent >= 1 && (coming || draft != null)) {
             LOG.warn(
                     "{} has no known keys, so keys will be listed later than usual: {}",
                     Minutes.formatDay(day),
