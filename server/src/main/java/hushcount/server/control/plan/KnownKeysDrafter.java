@@ -33,6 +33,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.OptionalDouble;
 import java.util.concurrent.CancellationException;
@@ -43,12 +44,16 @@ import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Writes a day's {@link KnownKeys} and its prices to shared files. They come from the day before's release of 22:55, read as an analyst
  * would, and from the catalogue. A draft takes much heap, so a node makes one at a time, whatever the term.
  */
 public final class KnownKeysDrafter {
+    private static final Logger LOG = LoggerFactory.getLogger(KnownKeysDrafter.class);
+
     /** A release date is a local one, and most releases have had their rise a few days after it. */
     private static final List<Integer> DAYS_TO_RELEASE = List.of(0, 1, -1, -2);
 
@@ -108,6 +113,7 @@ public final class KnownKeysDrafter {
         private final Parameters parameters;
         private final int day;
         private final Future<Choice> result;
+        private long lookedUp;
 
         Draft(View view, Parameters parameters, int day, Future<Choice> result) {
             this.view = view;
@@ -192,10 +198,17 @@ public final class KnownKeysDrafter {
             Prices earlierPrices = counters.priceTables()
                     .pricesOf(calibration)
                     .orElseThrow(() -> new IllegalStateException("this node has no copy of the day before's prices yet"));
+            long beganNanos = env.nanoTime();
             known.lookUp(
                     new LookUps(calibration, earlierPrices, (keys, counts) -> readUnlisted(before, keys, counts)),
                     () -> catalogue.items().takeWhile(_ -> !hurried),
                     catalogue.rows());
+            LOG.info(
+                    "Looked up {} keys in {} s for the prices of {}{}",
+                    lookedUp,
+                    Duration.ofNanos(env.nanoTime() - beganNanos).toSeconds(),
+                    Minutes.formatDay(day),
+                    hurried ? ", until the plan was overdue" : "");
             return known.choosePrices(counted.getAsDouble());
         }
 
@@ -205,6 +218,7 @@ public final class KnownKeysDrafter {
             int[] minute = {PlanPatience.releaseOf(before.day().number())};
             List<KeyCounts> counts = counters.lookUp(view.topology(), before, keys, minute)
                     .join();
+            lookedUp += keys.size();
             for (int key = 0; key < keys.size(); key++) {
                 if (!counts.get(key).listed(0)) {
                     unlisted.accept(keys.get(key), counts.get(key).count(0));
