@@ -14,6 +14,9 @@ public record ListingThreshold(double deviations) {
     /** Just under the threshold of keys whose names are not public. */
     private static final double HIGHEST = 10;
 
+    /** A key of so many standard deviations soon outgrows the noise, so it has few wrong rows even from the lowest threshold on. */
+    private static final double GIANT = 50;
+
     /** From this refused share on, three rows in four are right only at the highest threshold. */
     private static final double REFUSED_AT_HIGHEST = 0.15;
 
@@ -40,6 +43,11 @@ public record ListingThreshold(double deviations) {
     public static ListingThreshold forRefusedShare(double refused) {
         double way = Math.pow(Math.clamp(refused / REFUSED_AT_HIGHEST, 0, 1), STEEPNESS);
         return new ListingThreshold(LOWEST + way * (HIGHEST - LOWEST));
+    }
+
+    /** For a key whose count was so many standard deviations the day before. */
+    public double after(double deviationsBefore) {
+        return deviationsBefore >= GIANT ? LOWEST : deviations;
     }
 
     /** Whether the day has no right rows to spare. Listing more small keys would then take it under three in four. */

@@ -66,7 +66,7 @@ public final class KnownKeys {
         void key(byte[] key, double deviations);
     }
 
-    private record Row(List<String> values, long count) {
+    private record Row(List<String> values, long count, double deviations) {
         int heapBytes() {
             return heapBytesOfRow(
                     values.size(), values.stream().mapToInt(String::length).sum());
@@ -126,11 +126,12 @@ public final class KnownKeys {
     public void addListed(Calibration before, byte[] key, long count) {
         int index = KeyCodec.keyIndex(key, 0);
         List<String> fields = before.parameters().keys().get(index).fields();
+        double stddev = before.stddev(index, Activity.MINUTE);
         for (int keyIndex = 0; keyIndex < rows.size(); keyIndex++) {
             if (fieldsOf(keyIndex).equals(fields)
                     && !parameters.keys().get(keyIndex).standsAlone()) {
                 PriorityQueue<Row> kept = rows.get(keyIndex);
-                Row row = new Row(KeyCodec.decode(key), count);
+                Row row = new Row(KeyCodec.decode(key), count, (double) count / stddev);
                 if (keyIndex == 0 && index == 0) {
                     priceChooser.add(key, count);
                 }
@@ -236,16 +237,16 @@ public final class KnownKeys {
     public void choose(List<String> releases, Sink sink) {
         List<Ranked<String>> items = listedItems();
         for (int keyIndex = 0; keyIndex < rows.size(); keyIndex++) {
-            double threshold = thresholdOf(keyIndex).deviations();
+            ListingThreshold threshold = thresholdOf(keyIndex);
             for (Row row : rows.get(keyIndex)) {
-                sink.key(KeyCodec.encode(keyIndex, row.values), threshold);
+                sink.key(KeyCodec.encode(keyIndex, row.values), threshold.after(row.deviations));
             }
             if (fieldsOf(keyIndex).contains(itemField)
                     && !parameters.keys().get(keyIndex).standsAlone()) {
                 List<Ranked<List<String>>> markets = listedMarkets(keyIndex);
                 crossings(keyIndex, items, markets)
                         .limit(mostCrossings(MOST_IN_SET))
-                        .forEach(key -> sink.key(key, threshold));
+                        .forEach(key -> sink.key(key, threshold.deviations()));
                 List<String> newest = releases.subList(0, Math.min(releases.size(), MOST_IN_SET));
                 List<Ranked<List<String>>> first = largestThatFit(markets, newest);
                 double tests = Math.max(1.0, (double) TESTS * newest.size() * first.size());

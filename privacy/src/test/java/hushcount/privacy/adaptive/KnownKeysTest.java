@@ -70,7 +70,7 @@ class KnownKeysTest {
     }
 
     @Test
-    void yesterdaysKeysAndTheirCrossingsShareOneThreshold() {
+    void yesterdaysKeysAndTheirCrossingsShareOneThresholdButForGiants() {
         KnownKeys known = new KnownKeys(Parameters.DEFAULT, "track");
         known.addListed(USUAL, key(0, "hit", "US"), 50_000);
         known.addListed(USUAL, key(0, "local", "DE"), 1500);
@@ -79,6 +79,7 @@ class KnownKeysTest {
         assertThat(chosen.values()).allMatch(deviations -> deviations < USUAL.anchorZ());
         assertThat(chosen.remove("0[new, US]")).isEqualTo(chosen.remove("0[new, DE]")).isLessThan(6);
         assertThat(chosen).containsOnlyKeys("0[hit, US]", "0[local, DE]", "0[hit, DE]", "0[local, US]");
+        assertThat(chosen.remove("0[hit, US]")).isEqualTo(6);
         assertThat(chosen.values()).containsOnly(ListingThreshold.USUAL.deviations());
     }
 
@@ -101,7 +102,7 @@ class KnownKeysTest {
 
     private static double thresholdAfter(Calibration before, double refused, @Nullable Activity activity) {
         KnownKeys known = new KnownKeys(Parameters.DEFAULT, "track");
-        known.addListed(before, key(0, "hit", "US"), 50_000);
+        known.addListed(before, key(0, "hit", "US"), 2000);
         known.addRefusedShare(before, refused, activity);
         return choose(known, List.of()).get("0[hit, US]");
     }
