@@ -53,4 +53,14 @@ At 75% right:
 
 ## The result
 
-@@RESULT
+These are second days of other seeds, from `bench/run listing --shape S --days 2 --quick`, one run each. They came before the rule for giants, and before fewer small regions were withheld.
+
+| Day | 5.0.0 | Now | `count`: 5.0.0, now | Inside their intervals | Target |
+|---|---|---|---|---|---|
+| `casual`, seed 2 | 19.5 (89) | 22.1 (75.5) | 16.2, 17.8 | 99.1% | 24.5 |
+| `fans`, seed 3 | 22.8 (76) | 23.4 (76.0) | 13.3, 13.2 | 98.1% | 24.5 |
+
+**Every target is missed,** since the right share binds first. On `casual` the hit that is delayed most comes 18% later, and on `fans` the median one 18%.
+`playlists` was scored only on seed 1, at 26.3 (75.9) for a target of 27. The shapes `hits`, `niches` and `light`, the audience that DP-SQLP needs, and the look-ups' time on a real catalogue have not been measured.
+
+A key of 50 deviations or more keeps the lowest threshold, as under the ladder. That was reasoned and not measured: such keys hold much of a heavy day, and of a rollup.
