@@ -63,4 +63,4 @@ These are second days of other seeds, from `bench/run listing --shape S --days 2
 **Every target is missed,** since the right share binds first. On `casual` the hit that is delayed most comes 18% later, and on `fans` the median one 18%.
 `playlists` was scored only on seed 1, at 26.3 (75.9) for a target of 27. The shapes `hits`, `niches` and `light`, the audience that DP-SQLP needs, and the look-ups' time on a real catalogue have not been measured.
 
-A key of 50 deviations or more keeps the lowest threshold, as under the ladder. That was reasoned and not measured: such keys hold much of a heavy day, and of a rollup.
+A key of 50 deviations or more keeps the lowest threshold, as under the ladder. That gains 0.1 on `tidewell`, which reads 35.3 (63.8) where 5.0.0 read 35.3 (64.6). Both had at most 100 million events a region, so they err low.

@@ -119,7 +119,8 @@ final class BaselineSearch {
 
     private static List<Baseline> tunings(List<Double> selectionShares, double timesAudience) {
         return WITH_PER_KEY.stream()
-                .flatMap(cap -> selectionShares.stream().map(share -> Baseline.sqlpTuned(cap, share, EPSILON, DELTA, timesAudience)))
+                .flatMap(cap -> selectionShares.stream()
+                        .map(share -> Baseline.sqlpTuned(cap, share, EPSILON, DELTA, timesAudience)))
                 .toList();
     }
 

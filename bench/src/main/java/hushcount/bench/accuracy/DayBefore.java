@@ -34,7 +34,8 @@ record DayBefore(Trial trial, Map<Long, Long> listed, Map<Long, Long> unlisted, 
         double noise = trial.plan().calibration().stddev(0, Activity.MINUTE);
         simulation.forEachKey(
                 () -> new Releases(simulation, trial).knowing(knownKeys), (Releases releases, KeyDay key) -> {
-                    if ((double) key.total() >= noise * Prices.noiseFactor(trial.prices().stepOf(trial.nameOf(key.key())))) {
+                    if ((double) key.total()
+                            >= noise * Prices.noiseFactor(trial.prices().stepOf(trial.nameOf(key.key())))) {
                         boolean isListed = releases.publish(key) <= Activity.MINUTE;
                         (isListed ? listed : unlisted).put(key.key(), releases.counts()[Activity.MINUTE]);
                     }

@@ -35,18 +35,20 @@ public final class ListingBenchmark implements Runnable {
     @Option(names = "--days", description = "Days in a row.")
     private int days = 3;
 
-    @Option(
-            names = "--seed",
-            description = "Decides the days and the noise. The settings were chosen on seed 1.")
+    @Option(names = "--seed", description = "Decides the days and the noise. The settings were chosen on seed 1.")
     private long seed = 2;
 
     @Option(names = "--epsilon", description = "A larger one stands for a larger audience than can be simulated.")
     private double epsilon = 2;
 
-    @Option(names = "--no-catalogue", description = "Plan without the shape's whole catalogue, most of which nobody plays.")
+    @Option(
+            names = "--no-catalogue",
+            description = "Plan without the shape's whole catalogue, most of which nobody plays.")
     private boolean withoutCatalogue;
 
-    @Option(names = "--baseline", description = "Find how many times the audience a tuned DP-SQLP needs to match the last day.")
+    @Option(
+            names = "--baseline",
+            description = "Find how many times the audience a tuned DP-SQLP needs to match the last day.")
     private boolean baseline;
 
     @Option(names = "--quick", description = "Score only the last day, one minute in 13, and no day without prices.")
@@ -68,19 +70,22 @@ public final class ListingBenchmark implements Runnable {
         figures.print();
     }
 
-    private DayBefore measure(Model model, long noiseSeed, @Nullable DayBefore before, boolean isLast, Figures figures) {
+    private DayBefore measure(
+            Model model, long noiseSeed, @Nullable DayBefore before, boolean isLast, Figures figures) {
         Population population = new GeneratedPopulation(model);
         PlannedDay planned = before == null
                 ? PlannedDay.first(Calibration.of(CapChooser.firstDay(Parameters.DEFAULT.withEpsilon(epsilon))))
                 : before.plan(withoutCatalogue ? 0 : model.shape().tracks(), List.of());
-        List<PlannedDay> plans = before == null || quick ? List.of(planned) : List.of(planned, before.planWithoutPrices());
+        List<PlannedDay> plans =
+                before == null || quick ? List.of(planned) : List.of(planned, before.planWithoutPrices());
         List<Trial> trials =
                 plans.stream().map(plan -> plan.trial(population, noiseSeed)).toList();
         boolean compared = baseline && isLast;
         Simulation simulation = new Simulation(
                 population,
                 1,
-                Stream.<Bounding>concat(trials.stream(), BaselineSearch.CAPS.stream().filter(_ -> compared))
+                Stream.<Bounding>concat(
+                                trials.stream(), BaselineSearch.CAPS.stream().filter(_ -> compared))
                         .toList());
         int step = quick ? UsefulShare.QUICK_STEP : 1;
         if (isLast || !quick) {
@@ -96,7 +101,9 @@ public final class ListingBenchmark implements Runnable {
             Map<Long, Double> known = plans.getLast().knownKeys();
             Day unpriced = new Day(model, simulation, trials.getLast());
             figures.put("price_table_bytes", planned.prices().toBytes().length)
-                    .put("without_prices", unpriced.describe(Forecast.of(simulation, trials.getLast(), known), known, new Figures()));
+                    .put(
+                            "without_prices",
+                            unpriced.describe(Forecast.of(simulation, trials.getLast(), known), known, new Figures()));
         }
         return DayBefore.of(simulation, trials.getFirst(), planned.knownKeys());
     }

@@ -1,5 +1,6 @@
 package hushcount.bench.audit;
 
+import hushcount.formats.Minutes;
 import hushcount.privacy.Activity;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.KeyCodec;
@@ -10,7 +11,6 @@ import hushcount.privacy.adaptive.KnownKeys;
 import hushcount.privacy.adaptive.LookUps;
 import hushcount.server.counter.query.KeyCounts;
 import hushcount.wire.EventBatch;
-import hushcount.formats.Minutes;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashSet;
@@ -48,7 +48,8 @@ final class LookUpGame {
                     MINUTE);
             double bar = LEAST_FOUND * CALIBRATION.stddev(0, Activity.MINUTE);
             long unexplained = IntStream.range(0, trials)
-                    .filter(trial -> found.contains(trial) != (double) read.get(trial).count(0) >= bar)
+                    .filter(trial ->
+                            found.contains(trial) != (double) read.get(trial).count(0) >= bar)
                     .count();
             return new KnownKeyGame.Outcome(
                     Bounds.of(scores(found, trials, 0), scores(found, trials, 1), 0, KnownKeyGame.CLAIM.delta()),

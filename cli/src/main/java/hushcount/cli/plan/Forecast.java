@@ -64,12 +64,11 @@ public record Forecast(
 
     /** The same, scoring one minute in so many. */
     public static Forecast of(Simulation simulation, Trial trial, Map<Long, Double> knownKeys, int step) {
-        Score total =
-                simulation
-                        .forEachKey(() -> new Score(new Releases(simulation, trial).knowing(knownKeys), step), Score::add)
-                        .stream()
-                        .reduce(Score::merge)
-                        .orElseThrow();
+        Score total = simulation
+                .forEachKey(() -> new Score(new Releases(simulation, trial).knowing(knownKeys), step), Score::add)
+                .stream()
+                .reduce(Score::merge)
+                .orElseThrow();
         return of(simulation, trial, total.estimates, total.counts, total.listed);
     }
 

@@ -48,7 +48,8 @@ public record PlannedDay(Calibration calibration, Prices prices, Map<Long, Doubl
         KnownKeys known = new KnownKeys(day, "track");
         listed.forEach((key, count) -> known.addListed(earlier, before.nameOf(key), count));
         Releases tallies = new Releases(before, scale);
-        tallies.mostRefusedShare(Activity.MINUTE).ifPresent(share -> known.addRefusedShare(earlier, share, before.publishedActivity(scale)));
+        tallies.mostRefusedShare(Activity.MINUTE)
+                .ifPresent(share -> known.addRefusedShare(earlier, share, before.publishedActivity(scale)));
         Map<Long, Long> published = new HashMap<>(unlisted);
         published.putAll(listed);
         SplittableRandom random = new SplittableRandom(before.plan().fingerprint());

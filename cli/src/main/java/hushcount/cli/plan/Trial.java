@@ -244,19 +244,16 @@ public final class Trial implements Bounding {
         Parameters today = plan.calibration().parameters();
         return CapChooser.choose(
                 today,
-                new CapChooser.Yesterday(
-                        today.caps(),
-                        plan.calibration().rises(),
-                        publishedActivity(scale),
-                        true),
+                new CapChooser.Yesterday(today.caps(), plan.calibration().rises(), publishedActivity(scale), true),
                 CapChooser.Memory.UNLIMITED);
     }
 
     /** As the next day's plan reads it. Null under fixed caps, which count none. */
-    @Nullable Activity publishedActivity(double scale) {
+    @Nullable
+    Activity publishedActivity(double scale) {
         if (!plan.calibration().parameters().caps().selfSet()) {
- return null;
- }
+            return null;
+        }
         Publisher publisher = new Publisher(plan, prices);
         List<byte[]> keys = Activity.keys();
         List<Long> published = IntStream.range(0, keys.size())

@@ -181,7 +181,8 @@ public final class CapChooser {
         // A first rise comes soon after the traffic begins, which may be long after the cluster did.
         boolean whole = yesterday.whole
                 && (yesterday.rises.isEmpty() || yesterday.rises.getFirst().minute() <= LATEST_START_OF_WHOLE_DAY);
-        // One quiet day, or an outage, must not leave the next with far too little. But a guess gives way to a whole day's measurement.
+        // One quiet day, or an outage, must not leave the next with far too little. But a guess gives way to a whole
+        // day's measurement.
         double least = !whole ? points : wasUnmeasured ? 0 : points / 2.0;
         double fallen = whole && !yesterday.rises.isEmpty()
                 ? yesterday.caps.points()

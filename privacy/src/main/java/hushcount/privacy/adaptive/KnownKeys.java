@@ -165,11 +165,11 @@ public final class KnownKeys {
         List<Ranked<List<String>>> markets = listedMarkets(0);
         // The catalogue adds only the smallest keys, whose rows are the least often right.
         if (!mainThreshold.isHighest() && parameters.versions().allowsStrongPrices()) {
-        find(
-                lookUps,
-                markets.stream().flatMap(market -> catalogue.get().map(item -> encode(0, item, market.value))),
-                Math.min(LookUps.MOST_OF_CATALOGUE, items * markets.size()));
-}
+            find(
+                    lookUps,
+                    markets.stream().flatMap(market -> catalogue.get().map(item -> encode(0, item, market.value))),
+                    Math.min(LookUps.MOST_OF_CATALOGUE, items * markets.size()));
+        }
         // On a heavy day the largest crossings are all listed, and would use up the look-ups.
         find(
                 lookUps,

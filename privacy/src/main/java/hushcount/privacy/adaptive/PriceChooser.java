@@ -94,9 +94,11 @@ public final class PriceChooser {
 
     /** The counts that noise alone gave to keys stand for no events, so their prices cost nothing. */
     void allowFor(LookUps.Chance chance) {
-        usedClasses().forEach(each -> eventsByClass[each] = Math.max(
-                0,
-                eventsByClass[each] - countOf(each + 0.5) * chance.findsBetween(countOf(each), countOf(each + 1))));
+        usedClasses()
+                .forEach(each -> eventsByClass[each] = Math.max(
+                        0,
+                        eventsByClass[each]
+                                - countOf(each + 0.5) * chance.findsBetween(countOf(each), countOf(each + 1))));
     }
 
     private static double countOf(double sizeClass) {

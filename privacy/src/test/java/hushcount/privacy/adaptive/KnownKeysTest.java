@@ -77,7 +77,9 @@ class KnownKeysTest {
         Map<String, Double> chosen = choose(known, List.of("new"));
 
         assertThat(chosen.values()).allMatch(deviations -> deviations < USUAL.anchorZ());
-        assertThat(chosen.remove("0[new, US]")).isEqualTo(chosen.remove("0[new, DE]")).isLessThan(6);
+        assertThat(chosen.remove("0[new, US]"))
+                .isEqualTo(chosen.remove("0[new, DE]"))
+                .isLessThan(6);
         assertThat(chosen).containsOnlyKeys("0[hit, US]", "0[local, DE]", "0[hit, DE]", "0[local, US]");
         assertThat(chosen.remove("0[hit, US]")).isEqualTo(6);
         assertThat(chosen.values()).containsOnly(ListingThreshold.USUAL.deviations());
@@ -95,8 +97,10 @@ class KnownKeysTest {
         Calibration ample = Calibration.of(Parameters.DEFAULT.withCaps(
                 new Caps(900, 4, 0, Repeats.EXACT, Parameters.DEFAULT.caps().selfSetting())));
 
-        assertThat(thresholdAfter(ample, 0.02, Activity.withMeanDemand(10, 1_000_000))).isCloseTo(6, within(0.01));
-        assertThat(thresholdAfter(ample, 0.02, Activity.withMeanDemand(150, 1_000_000))).isEqualTo(10);
+        assertThat(thresholdAfter(ample, 0.02, Activity.withMeanDemand(10, 1_000_000)))
+                .isCloseTo(6, within(0.01));
+        assertThat(thresholdAfter(ample, 0.02, Activity.withMeanDemand(150, 1_000_000)))
+                .isEqualTo(10);
         assertThat(thresholdAfter(ample, 0.02, null)).isEqualTo(ListingThreshold.USUAL.deviations());
     }
 
@@ -109,7 +113,8 @@ class KnownKeysTest {
 
     @Test
     void aPlanReportsItsThresholdAndThoseOfEarlierReleasesAsTheyDid() {
-        assertThat(ListingLadder.endingAt(new ListingThreshold(6.5)).thresholdWithoutPast()).isCloseTo(6.5, within(1e-9));
+        assertThat(ListingLadder.endingAt(new ListingThreshold(6.5)).thresholdWithoutPast())
+                .isCloseTo(6.5, within(1e-9));
         assertThat(new ListingLadder(7).thresholdWithoutPast()).isEqualTo(7 - 2 * (Math.log(20.0 / 30) / Math.log(2)));
         assertThat(new ListingLadder(11.5).thresholdWithoutPast()).isEqualTo(10);
     }

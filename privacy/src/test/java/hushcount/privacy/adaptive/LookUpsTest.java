@@ -80,9 +80,12 @@ class LookUpsTest {
         long[] read = {0};
         LookUps lookUps = new LookUps(BEFORE, Prices.NONE, (keys, _) -> read[0] += keys.size());
 
-        assertThat(lookUps.find(Stream.generate(() -> key), 20_000, (_, _) -> {}).deviations()).isEqualTo(3);
+        assertThat(lookUps.find(Stream.generate(() -> key), 20_000, (_, _) -> {})
+                        .deviations())
+                .isEqualTo(3);
         assertThat(read[0]).isEqualTo(20_000);
-        assertThat(lookUps.find(Stream.of(key), LookUps.MOST_OF_CATALOGUE, (_, _) -> {}).deviations())
+        assertThat(lookUps.find(Stream.of(key), LookUps.MOST_OF_CATALOGUE, (_, _) -> {})
+                        .deviations())
                 .isBetween(3.4, 3.5);
     }
 
@@ -90,7 +93,8 @@ class LookUpsTest {
     @Test
     void keysThatNoiseAloneCarriesOverTheBarDoNotCountInTheMeanPrice() {
         KnownKeys known = new KnownKeys(DAY, "track");
-        IntStream.range(0, 200).forEach(track -> known.addListed(BEFORE, key("t" + track + " US"), 300_000 / (track + 1)));
+        IntStream.range(0, 200)
+                .forEach(track -> known.addListed(BEFORE, key("t" + track + " US"), 300_000 / (track + 1)));
         SplittableRandom random = new SplittableRandom(1);
         known.lookUp(
                 counting(Prices.NONE, _ -> random.nextGaussian()),
@@ -99,7 +103,8 @@ class LookUpsTest {
         PriceChooser.Choice choice = known.choosePrices(5e6);
 
         double surcharges = IntStream.range(0, 200)
-                .mapToDouble(track -> 300_000.0 / (track + 1)
+                .mapToDouble(track -> 300_000.0
+                        / (track + 1)
                         * (Prices.priceOf(choice.prices().stepOf(key("t" + track + " US"))) - 1))
                 .sum();
         assertThat(surcharges).isPositive();
@@ -126,10 +131,13 @@ class LookUpsTest {
 
     /** The published counts are given in standard deviations of a key without a price. */
     private LookUps counting(Prices prices, ToDoubleFunction<String> deviations) {
-        return new LookUps(BEFORE, prices, (keys, counts) -> keys.forEach(key -> {
-            lookedUp.add(nameOf(key));
-            counts.accept(key, Math.round(STDDEV * deviations.applyAsDouble(nameOf(key))));
-        }));
+        return new LookUps(
+                BEFORE,
+                prices,
+                (keys, counts) -> keys.forEach(key -> {
+                    lookedUp.add(nameOf(key));
+                    counts.accept(key, Math.round(STDDEV * deviations.applyAsDouble(nameOf(key))));
+                }));
     }
 
     private static Set<String> chosen(KnownKeys known) {

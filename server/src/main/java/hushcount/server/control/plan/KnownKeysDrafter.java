@@ -57,7 +57,6 @@ public final class KnownKeysDrafter {
     /** A release date is a local one, and most releases have had their rise a few days after it. */
     private static final List<Integer> DAYS_TO_RELEASE = List.of(0, 1, -1, -2);
 
-
     private final Environment env;
     private final KeyHasher hasher;
     private final CounterReader counters;
@@ -157,7 +156,8 @@ public final class KnownKeysDrafter {
                     .flatMap(ahead -> catalogue.itemsReleasedOn(day + ahead)));
             String table =
                     prices.prices().isEmpty() ? null : files.add(prices.prices().toBytes());
-            return new Choice(save(known, releases), ListingLadder.endingAt(known.thresholdOf(0)), table, prices.meanPrice());
+            return new Choice(
+                    save(known, releases), ListingLadder.endingAt(known.thresholdOf(0)), table, prices.meanPrice());
         }
 
         private void readListed(View.Published before, int keyIndex, KnownKeys known) {
@@ -197,7 +197,8 @@ public final class KnownKeysDrafter {
             }
             Prices earlierPrices = counters.priceTables()
                     .pricesOf(calibration)
-                    .orElseThrow(() -> new IllegalStateException("this node has no copy of the day before's prices yet"));
+                    .orElseThrow(
+                            () -> new IllegalStateException("this node has no copy of the day before's prices yet"));
             long beganNanos = env.nanoTime();
             known.lookUp(
                     new LookUps(calibration, earlierPrices, (keys, counts) -> readUnlisted(before, keys, counts)),
@@ -216,8 +217,8 @@ public final class KnownKeysDrafter {
         private void readUnlisted(View.Published before, List<byte[]> keys, ObjLongConsumer<byte[]> unlisted) {
             requireWanted();
             int[] minute = {PlanPatience.releaseOf(before.day().number())};
-            List<KeyCounts> counts = counters.lookUp(view.topology(), before, keys, minute)
-                    .join();
+            List<KeyCounts> counts =
+                    counters.lookUp(view.topology(), before, keys, minute).join();
             lookedUp += keys.size();
             for (int key = 0; key < keys.size(); key++) {
                 if (!counts.get(key).listed(0)) {
