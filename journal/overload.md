@@ -17,11 +17,12 @@ slow, kill and restart nodes. `bench/run overload` measures the curve alone.
 | The same: judged | 142,000 and 175,000 | 148,000 and 199,000 |
 | The same: longest wait | 39 and 17 s | 6.7 and 6.5 s |
 | Five nodes, two with 40% of a core and three with 70%: goodput over 20 s, once | 381,000 | 318,000 |
-| At 200,000 a second, the last 600,000 events are resent: longest wait, once | 63 s | 0.3 s |
+| At 200,000 a second, the last 600,000 events are resent: longest wait, in two alternate runs | 63 and 62 s | 0.3 and 0.2 s |
 | One kill at that rate: longest wait, once | 1.6 s | 0.6 s |
 | A graceful restart at 350,000 a second: longest wait, once | 6.3 s, and it was behind already | 1.3 s |
 
 All rows but that of the resend were run before the last rule for [leads](#leads). With it, the first case gave a goodput of 119,000 and a wait of 5.9 s, once.
+The five nodes gave 357,000 over 22 s with no hand-over, once, and one kill cost 0.7 and 0.2 s.
 A release lagged up to 5.3 s under that overload, and up to 7.1 s on 5.0.0.
 
 Goodput stays at about two thirds of what is judged. The faster shards run ahead until the clients' memory is full of the slowest one's events, which takes longer than these runs.
