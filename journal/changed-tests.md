@@ -690,3 +690,40 @@ These are the loosened tests that [T271](bugs/T271.md) did not put back.
 | EstimateErrorsTest | Its draws are not held out, and some cases pass if all is null | The reason holds: the draws are seeded, null is allowed there, and ordinary days must show values. It guards against regressions and proves no coverage. The 252 fresh draws are from before estimator 5 | None |
 | `bench/run day` | Releases may lag 12 minutes, not 4 | The reason holds. It sets the pace, the lag is reported, and the manual says so | None |
 | The Kafka benchmark | Its producer waits | The reason holds. Every event must still count, and the rate is of committed records | None |
+
+## For 6.0.0
+
+A model that had written none of it read the changes from `be3492ed` to `2bf76ef2` in 127 files of tests, the simulation, the fault checker, the Kafka benchmark and the test queue. It ran nothing, and applied no remedy.
+96 files are as strict or stricter. 28 are looser with a sound reason, in 15 changes. 3 are looser without one, in 4 changes. No seed was swapped, and no test was newly disabled or marked as a known bug.
+The planted bugs are unchanged, and their patches still apply. The queue runs every linter and test that it ran before, and a failure, a hang or a missing outcome fails it.
+
+Looser without a reason, worst first:
+
+| Test | Change | Remedy |
+|---|---|---|
+| The simulation's `Workload` | Old events are still at most 90 minutes old, but the default now accepts a whole day's. With five of the six settings no event is too old before midnight, and in runs at noon none ever is. The judge is right, but sees fewer refusals | Draw some events from before the last midnight, on new seeds |
+| ObjectStoreIT, `theMorningOutlives…` and `aStoreThatIsOneReleaseBehind…` | The minute that the store misses has 100 events, not 1,500. The new wait explains `skip-store-check`, but not the smaller load | Send 1,500 |
+| ObjectStoreIT, `oldDaysLeave…` | The remnant's end is awaited for two minutes. It was asserted at once. Markers now count too, which is stricter | Assert at once that no version is left, and await only the marker |
+| `TestQueue` | A run in which nothing passed no longer fails | Demand a passed test besides the linters |
+
+Looser with a sound reason:
+
+| Test | Change | Reason, and what is left open |
+|---|---|---|
+| `ConnectorTrial` | Duplicates may make up for events that were not counted | A lost answer's resend is a duplicate. **Looser than needed:** any number of false duplicates passes. It could compare the published counts |
+| PricesIT, PricesTest | The mean price may reach 2, not 1.3. An estimate's least reach is rounded down | Prices are stronger, and the reach is whole. **Looser than needed:** PricesIT's floor stays 1.1, so the old prices pass it |
+| RecoverIT | After a restore, the challenge is refused, and no proof is tried | Proofs answer a challenge. **Narrower:** one from before a restore is not tried after it. One from a halt is |
+| BacklogsTest | It tests a pressure, not the decision to seek relief | Relief now comes later. **Narrower:** no unit test holds the threshold of 1.6 that `Leads` applies |
+| KnownKeysTest, now LookUpsTest | 1,000 listed keys, which no longer fill the limit | The limit is 2 million. **Narrower:** it would pass if listed keys used the limit up |
+| UpgradeTest, OrderEnvelopeTest, BookmarksTest, CapPlannerTest, HorizonTest | The cases of level 4 are deleted | So is the rolling upgrade from 4.0.0. With them went the only direct check that a raised lateness enters the view; the simulation's `StaleNode` still needs it |
+| StoreUpgradeTest, ControllerLeaderTest | An upgrade on an abandoned day needs `take-over-store`. The advice to finalize is gone | Keeping the folder caused [H560](bugs/H560.md) |
+| ObjectStoreIT, `aSilentStore…` | A silent store withholds releases | [Marks come before releases](marks-before-releases.md). Stricter on privacy |
+| `ObjectStore`, `Drill` | The store is written twice before a test. Nodes get `-Xmn80m` | SeaweedFS stalls its second write. The manual asks for that option with so small a heap, and the heap is the same |
+| RetentionTest, ControllerBackupTest, PlannerTest | 20 s pass before `abandon-day` | The order waits now, and WritingOffTest demands that |
+| CatalogueRollupsIT, ChangingCatalogueIT, ReportOfRollupsIT, `Truth` | A label is due no row of a rollup without `label`, and no figure of its listeners | S230. Such rows are now forbidden |
+| CsvDumpsTest, MisleadingInputTest, OpenPipeTest | Spare separators need an option, and a key of `2.0` is refused | A326. Stricter on split rows |
+| WatchesIT | An interval of 1 to 2, not a count of 1 | [A235](bugs/A235.md) shows that 1 is impossible. It was an expected failure |
+| RecipesIT | The skip rate is withheld | The old interval was A911. SkipRateIT has one that is shown |
+| The queue's `Job` | A job has at least 45 minutes, not 40, and so has each file of browser tests | Each Java test now has a deadline of its own, from 15 minutes |
+
+Not read: new test files, apart from a few replacements' single cases; the benchmarks of accuracy and of the lone counter; the queue's `Cost`, `Costs` and recorded times; and most of the product's changes, so their being deliberate is the authors' word. SkipRateIT and RatioTest are among the unread.
