@@ -49,6 +49,9 @@ public final class KnownKeysPlanner {
     private @Nullable Order order;
     private @Nullable CompletableFuture<Choice> draft;
 
+    /** How many times the patience had run out when the draft was first hurried; 0 before that. */
+    private long spentWhenHurried;
+
     public KnownKeysPlanner(Environment env, KnownKeysDrafter drafter) {
         patience = new PlanPatience(env);
         this.drafter = drafter;
@@ -97,9 +100,10 @@ public final class KnownKeysPlanner {
         long spent = patience.timesSpent(state, nowMillis);
         if (underWay && spent >= 1) {
             drafter.hurry();
+            spentWhenHurried = spentWhenHurried == 0 ? spent : spentWhenHurried;
         }
-        // Going through a catalogue may have taken up all of the first wait.
-        if (underWay ? spent >= (catalogue == null ? 2 : 3) : spent >= 1 && (coming || draft != null)) {
+        // A draft that is hurried out of a catalogue still has to write down what it has found.
+        if (underWay ? spent >= (catalogue == null ? 2 : spentWhenHurried + 2) : spent >= 1 && (coming || draft != null)) {
             LOG.warn(
                     "{} has no known keys, so keys will be listed later than usual: {}",
                     Minutes.formatDay(day),
@@ -109,6 +113,7 @@ public final class KnownKeysPlanner {
             return Optional.of(Choice.NONE);
         }
         if (!coming && (draft == null || (!underWay && patience.takeTry()))) {
+            spentWhenHurried = 0;
             draft = drafter.draft(state.view(), parameters, day, standing);
         }
         return Optional.empty();

@@ -112,6 +112,17 @@ class KnownKeysPlannerTest {
         assertThat(drafts).hasSize(1);
     }
 
+    @Test
+    void aDraftThatIsStillInTheCatalogueGetsTimeToFinishOnceItIsHurried() {
+        publishThrough(MIDNIGHT + Activity.MINUTE);
+        cluster.commit(
+                cluster.state.with(cluster.state.schedule().with(new StoredCatalogue("large", PaperCluster.START))));
+        assertThat(afterSeconds(0, DUE)).isEmpty();
+        assertThat(afterSeconds(3000, DUE + 50)).isEmpty();
+        assertThat(afterSeconds(19, DUE + 50)).isEmpty();
+        assertThat(afterSeconds(1, DUE + 50)).isEqualTo(NONE);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aDraftThatIsOutdatedStopsAndGivesItsHeapBackBeforeTheNextBegins(boolean byNewTerm) {
