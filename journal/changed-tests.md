@@ -704,7 +704,7 @@ Looser without a reason, worst first:
 | The simulation's `Workload` | Old events are still at most 90 minutes old, but the default now accepts a whole day's. With five of the six settings no event is too old before midnight, and in runs at noon none ever is. The judge is right, but sees fewer refusals | Draw some events from before the last midnight, on new seeds |
 | ObjectStoreIT, `theMorningOutlives…` and `aStoreThatIsOneReleaseBehind…` | The minute that the store misses has 100 events, not 1,500. The new wait explains `skip-store-check`, but not the smaller load | Send 1,500 |
 | ObjectStoreIT, `oldDaysLeave…` | The remnant's end is awaited for two minutes. It was asserted at once. Markers now count too, which is stricter | Assert at once that no version is left, and await only the marker |
-| `TestQueue` | A run in which nothing passed no longer fails | Demand a passed test besides the linters |
+| `TestQueue` | A run in which nothing passed no longer fails | Demand a passed test besides the linters (applied since) |
 
 Looser with a sound reason:
 
