@@ -10,6 +10,7 @@ bug of the last round of testing: who found it, its cause, the fix and the test.
 | Privacy | [noise-shape.md](noise-shape.md) | Why the noise is a Haar tree and not a square-root factorization, and how it is derived |
 | | [privacy-over-many-days.md](privacy-over-many-days.md) | The bound over many days, the ceiling and the signed statement |
 | | [whole-catalogue.md](whole-catalogue.md) | Looking the whole catalogue up, stronger prices, and one threshold |
+| | [privacy-review-6.md](privacy-review-6.md) | A reading of the privacy changes of 6.0.0 |
 | | [salts.md](salts.md) | Fresh noise after an unseen rollback, without a salt for each election |
 | | [listing-by-posterior.md](listing-by-posterior.md) | How low known keys' thresholds stand, and how near the filter is to the best one |
 | | [known-keys.md](known-keys.md) | Listing what is public already, why yesterday is no prior for estimates, and where the catalogue lives |

@@ -2,6 +2,17 @@
 
 From models that tested or fixed 3.0.0. None is shown to be a bug, unless it says so.
 
+## From 6.0.0's changes
+- [changed-tests.md](changed-tests.md) names three tests that became looser without a reason, with remedies. The simulation hardly sends an event that is too old, now that the lateness is a day.
+- Many new tests were never run against the code without their fix. The older bug scripts have not been run as a set.
+- Not tried with `admin import`: Parquet, a bucket beyond `--dry-run`, a cluster with a store, and the useful share afterwards. Three days of 300,000 events took 200 s on a very busy machine.
+- `catalogue update` copies the whole file, a search of names reads every record (7 to 9 s for a million), and the export copies a changed catalogue whole.
+- The commands read NDJSON 11 to 13% slower than 5.0.0, since they look for altered ids.
+- A look-up reads up to 15 delay keys a group, where it read 6. `LargeReadIT` once passed its limit of processor time by 3%; its margin since the mend is unknown.
+- A long-silent node could renew its lease between a write-off's decision and its commit.
+- A leader that is only somewhat slow keeps its large shards, and sets the cluster's rate under overload.
+- Leads passing round among nodes with full disks were mended by a unit test alone.
+
 ## Core
 - By reading, a node that was added in a lost history gives no days back.
 - `declare-lost` while a minute is agreed and no counter has come as far. `declare-dead` after two of three disk images were put back.

@@ -59,3 +59,11 @@ Four of twelve submissions had been lost to a failed run, and a run took 23 minu
 | A deadline for each test | A hang cost 40 minutes and left no trace. | |
 
 The simulation's classes are not divided by seed: "a tenth of the seeds split" would then be judged on a part of them, and at 7 minutes they are not what ends a run.
+
+| Whole run on 32 cores | Seconds | Jobs' CPU-seconds | Tests |
+|---|---|---|---|
+| 27574f6a, with guessed costs | 1,293 | 23,800 | 4,607 passed, and 4 failed for three real causes. One unlisted class ran alone for the last three minutes. |
+| 49dfe18c, with recorded costs | 1,263 | 28,200 | 4,630 passed |
+
+**The aim of ten minutes is missed by half.** The cores were about 70% busy, so even perfect packing would take 15 minutes. The work itself has to shrink: the planted bugs take 1,500 CPU-seconds, the fault
+checker 2,400, the simulation's seeds 1,800 and `WithholdingIT` 1,400. Packing tighter was not tried, since the tests run real elections. `bin/test --quick`, the watchdog, and a run on two cores or without root have not been tried.
