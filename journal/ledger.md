@@ -77,3 +77,82 @@ reference did not know that a shard answers `retry` before its first minute. Rea
   asked the same copy in a tight loop.
 - Nothing bounded the listeners' memory, so a node would have been killed, and again after each restart. Leaders now answer busy once
   listeners take two thirds of the machine's memory.
+
+## Dividing a node's memory
+
+| Replica | Its slots | When it has to lead |
+|---|---|---|
+| Leader | Get memory first. If they do not all fit, the slots of as few shards as possible take turns, and their events wait for the disk. | |
+| Warm follower | Are all open, and follow the log. Only the successor warms up, if twice the memory that it needs is free and its node has processor time to spare. On a node of eight or more processors, which opens slots side by side, it stays cold while the shard needs between 16 MiB and 48 MiB for each processor, up to 1.5 GiB. | It judges after one commit. |
+| Heir: the preferred leader, or a follower that has been offered the lead or has been without a leader for 1.5 s | Get memory before other followers' slots. If the leader is merely slow, that must have lasted 10 s. | It accepts once it is warm. If it gets no memory, it accepts a planned handover after 8 s, and never relieves a slow leader. |
+| Cold follower | None is open. | It first opens them from its files. |
+
+A node divides its memory twice a second. Leaders and heirs leave a 32nd of it free, and other followers an eighth. A node that is full
+even so hands over the shards that it leads, as does one without the day's catalogue or prices. A shard refuses events for lack of memory only if none of its nodes can lead.
+
+A node that starts loads the shards that it should lead first. Its other large replicas log and vote, but load only once those shards' slots
+are open, or after 30 s. So after a power cut each node opens its own share of the listeners.
+
+Elections can still give one node too many shards. A node whose shards' slots do not all fit gives some of them to other
+leaders, even cold ones: after 1 s those for which it only stands in, and after 10 s its own. Another node takes a large shard only if the
+slots fit, if the present leader is even shorter of memory, or if that leader cannot go on at all.
+
+A cold replica that wins an election passes the lead straight to the preferred leader or the successor, if one of them works. The
+controller gives a node's large shards as many different successors as it can, if need be by trading replicas between shards. In a
+cluster of a dozen nodes, each survivor then opens at most one of a dead node's shards.
+
+## Sizes of the stored parts, and limits on intake
+
+| Part | What it is |
+|---|---|
+| Slot | One day's listeners in a range of hashes, in one flat region of memory. It holds their spent points, their plays, and a Bloom filter of their event ids. A slot that grows past 24 MiB is halved. |
+| Run | A file of committed effects, sorted by slot. As in the log, they are packed 128 at a time, without the bits in which they all agree. |
+| Image | A slot's listeners and filter, as a file |
+| Checkpoint | The work of sorting a slot's newer effects by listener and merging them into a new image. Every replica makes its own, and checks the caps on the way. |
+| Id file | The event ids that checkpoints took out of the runs |
+| Raft snapshot | A small state, and hard links to the files above. It is cheap because those never change. |
+
+A leader lets in about as many bytes as it has lately answered in a second, which is its *credit*, and queues half as much again.
+It answers `busy` to the rest before it has read them, and clients then send smaller batches. It never gives up on a batch that its judge
+has, since the batch would be judged all the same, and then once more as a resend. The credit lies between 768 KiB and 5.25 MiB, and only
+an answer that took over a second lowers it.
+
+| Backlog | Limit | It slows a shard if it is on | Metric |
+|---|---|---|---|
+| Entries not applied, or effects not written | 32 MiB | The leader, or a follower that its majority needs | `hushcount_ledger_unapplied_bytes` |
+| Effects that are overdue for a checkpoint | Half the slots' memory, and at least 64 MiB | The same | `hushcount_ledger_overdue_bytes` |
+| The same, over all of a node's replicas | A quarter of the node's memory | Most of the shard's nodes. One such node hands over the shards that it leads, once it has been 60% over the limit for 30 s. | The same |
+| Counters that do not keep up | 2 s, or 10 s while they recount after a start | Most of the shard's nodes | `hushcount_counter_behind_seconds` |
+
+The allowed rate falls from 64 MiB of batches a second at the limit to 256 KiB at twice the limit, which counters reach at 8 s, or at 70 s in a recount. `status` names them from 10 s on. Intake stops
+altogether only when the leader has 64 MiB of unwritten effects. Counters that are down slow nobody.
+Judged entries that wait for room in their logs may take a 32nd of a node's heap, beyond which the rest of a round gets `retry`.
+
+## When a follower counts as slow
+
+| The follower | What happens |
+|---|---|
+| Needs over 3 s to catch up, for 10 s | `status` and `hushcount_ledger_lagging_copies` name it. |
+| Stays so for 20 s more, or is up but left out of the voters that long | Its copy moves to another node, if one has room and the other two copies are sound. One that is still loading gets five minutes. |
+
+For the next 15 minutes, moves pass that node over, and its counter copies that fall behind move away too.
+
+Such a follower slows nobody, unless the cluster has no node that could replace it, as with three nodes. There, a follower that keeps losing
+ground sets the pace of the intake, until it has kept up for 10 s. It does not if it came back less than a minute ago, is silent, has
+stalled for 20 s, or takes under 4 KiB a second.
+
+## The time by which a node erases
+
+Erasing too early would forget ids that are still needed. The end of a day is *agreed* if it follows from today's plan, and from a time
+that most clocks of the shard or of the controller have reached. Only that enters the log. A node that lacks either guesses:
+
+| The node | Goes by |
+|---|---|
+| Hears too few clocks | The last agreed time, carried forward by its monotonic clock, but not beyond its wall clock. A pause or a jump counts as 10 s, and in full after a minute with no agreed time, unless an upgrade from 4.0.0 is unfinished. While a log ends in uncommitted entries, which the other replicas may still need, the logs' keys go by the 10 s. |
+| Has restarted, and hears too few | The same, from the time that it notes on its disk once a minute. After 20 minutes down, it erases 20 minutes late. |
+| Has not seen today's plan | The lateness of the last settings that it saw. After its time has leapt, it first waits a minute for the plan. |
+
+A guess can be wrong, as when the lateness was raised while the node was away. A replica that has erased more than is agreed gives no
+verdicts and declines to lead. Once all of the shard's replicas work, it is deleted and refilled from the leader, one such replica at a time.
+Only if none has the day do its events become `late`. Listeners that an earlier release stored are
+[erased in another way](../docs/guides/upgrading.md#the-day-of-an-upgrade-from-300-or-earlier).
