@@ -180,3 +180,95 @@ together (d4194cd). It had the real clock, real noise, two rollups, the checker 
 | Release lag (target 5 s) | At most 0.6 s |
 | Acknowledgements | The checker's p99 was 1.0 s, and its worst 4.0 s. |
 | Reads | While the 97 connected, one of the three old nodes took **39 s** to serve a top. In all, 37 of 16,889 reads failed on every node tried. |
+
+## What each fault costs
+
+These tables assume three replicas, with processor time and memory to spare. "A few seconds" is an election and the producers' retries.
+Small, busy machines can take much longer, and [Results](../docs/results.md#waits-after-faults) has the measured waits.
+
+| Fault | Cost | What is left for the operator |
+|---|---|---|
+| One node is killed, paused or cut off | A few seconds. A [cold follower](../docs/internals/ledger.md#leaders-warm-and-cold-followers) that takes over first reads its listeners' files. | Nothing |
+| One node is dead, and another restarts | Their common shards wait for the restart. | Nothing |
+| Every node loses power | The time to restart and open the listeners' files | Nothing |
+| One node stays away for 60 s | Its replicas are rebuilt on others, if a node can take them. | `admin drain` or `replace` it |
+| Most of a zone (two nodes or more) or a fifth of all nodes (four or more) stays away | Their shards go on with two replicas. Nothing is rebuilt for 30 minutes, and then only on disks with room for the rest of the day. Once most are back, the others get five more minutes. | Bring them back. If they are lost, `admin replace` or `drain` acts at once. |
+| One node's disk, processor or link is slow | It [hands over its shards](../docs/internals/faults.md#a-slow-leader) once verdicts have been slow for 30 s. If it [cannot follow](../docs/internals/ledger.md#a-slow-follower) either, its copies move to other nodes. If there are none, intake slows to its pace. | Replace it, if it lasts |
+| One node cannot be dialled, as behind a wrong firewall rule | About ten seconds. It hands over its shards, and is left out of their groups. | Mend the rule |
+| One link between two nodes is cut | Some shards wait until their group has left one end out, or that end's lease is over. | Mend it |
+| One disk hangs or refuses writes | Its groups leave it out, and after 60 s its replicas are rebuilt on others. | Replace it |
+| One disk is emptied, old or damaged | It is refilled from the others. | Nothing |
+| One disk is full, or nearly | The node hands over its shards, and catches up once it has room. It leads a large shard again after a minute with room. | Make room |
+| One node's [memory is full](../docs/reference/nodes.md#full-memory) | A few seconds. It hands over its shards, and follows them from its files. | Add nodes |
+| A `witness` file is damaged, or unreadable for five minutes | None. It is written anew, and vouches again once the others have told it the newest release. A cluster of one or two nodes waits while it is unreadable, and halts if it is damaged. | In that small cluster, `admin declare-moved` |
+| One clock is wrong | None | Mend it before a second goes wrong |
+| Two clocks of three leap ahead, or their nodes restart with them ahead | None while the third node runs: they keep its time, and go on doing so if it falls silent, until they restart. Events that seem early or late get `retry`. | Mend them, or the third if it is slow. If it is slow and dead, restart the others. |
+
+| Fault | What waits | The operator must |
+|---|---|---|
+| A node dies for good while its groups have left another out | Their common shards | Start the left-out node, and run `admin declare-dead` |
+| One node does not survive a power cut | Its shards | `admin declare-dead` |
+| One node is dead, one is emptied or copied, and the third restarts | Their common shards | `admin declare-dead` |
+| The controller has no leader, or a node cannot reach it | Events after 20 to 30 s, and [reads](../docs/reference/nodes.md#a-node-without-a-controller) after 50 to 60 s | Bring it back |
+| One of the controller's folders is a copy or new, while another node is down | Events and releases | Start that node, or `admin declare-moved` |
+| Every disk is nearly full | Events. Releases go on while any room is left. | Make room |
+| Two of a shard's disks are full, or all its nodes' memory | That shard's events. Releases go on. | Add nodes |
+| One clock is wrong, and another node is down | Events that seem early or late, and releases too if the clock is slow | Mend either |
+| More events than the nodes can take | Some events. Seals go ahead of them, so releases go on. | Add nodes, if it lasts |
+| More large reads than the nodes can answer | Once reads wait 8 s, all nodes favour the same ones: those of the newest minute, and among these by lot. The others get a 503, at first after 10 to 20 s and then within seconds. | Add nodes, if it lasts |
+
+| Fault | What is lost | The way out |
+|---|---|---|
+| Two replicas of a ledger shard are lost, or their `data` folders are put back from copies | Unpublished events that only those two held | `admin declare-lost`, or `abandon-day` if the cluster has halted |
+| Every replica of a ledger or counter shard is lost | The rest of the day, and a counter shard's closed days too | `admin abandon-day` and `restore`. With no backup, `admin drain` and `give-up`. |
+| Most of the controller is lost | The rest of the day | `admin declare-controller-lost` and `abandon-day` |
+| Most of the controller's folders are put back from copies | Today, and every day whose secret they hold | `admin abandon-day` and `restore` |
+| Every `data` folder is rolled back, or every disk emptied | The rest of the day, and the releases that are no longer on a disk | `admin abandon-day` and `restore`. Emptied disks also need a `restore` first. For days in no backup, `admin give-up-days`. |
+
+Raft replaces a dead leader, but not a slow one. So a leader hands over by itself if its verdicts have been slow for 30 s, while it answered
+under 2.6 MiB of batches a second. [Overload](../docs/internals/ledger.md#overload) alone moves no lead, since the heir would have the same load and must first open the shard.
+Only a shard of under 16 MiB that has little to do moves after one slow second. It prefers
+a replica that keeps up, and whose node would still lead less than its own. Failing that, it takes one whose node has not been slow for
+10 s, has needed no relief for 30 s, and expects to stay under 85% of its processors. The slow node gets the shard back after 30 s, or after up to five minutes if it keeps needing relief.
+The leader of any group also resigns if, for 2 s, all others have needed over 350 ms to answer it, as when its link is congested.
+
+## Invariants in the running server
+
+A bug or faulty memory should stop a replica, not change a release. So these checks are always on:
+
+| Where | What is checked | If it fails |
+|---|---|---|
+| A ledger's replica | An entry's rows agree with its effects, and no listener is over the caps. | The audit fails, and releases are withheld. |
+| A ledger's replica | Rows go to the minute that is being judged, and each chunk continues the outbox's chain. | The replica stops, and starts again from its snapshot. |
+| A counter's copy | Each stream of rows moves only forward, in its own ledger. | The copy goes back to its checkpoint. |
+| The controller's leader | Only an agreed minute is published, never by a halted cluster, and it is never changed or forgotten. An open day keeps its secret, and a closed one stays closed. Each listener belongs to exactly one ledger. | The change is not logged, and the node's log names the invariant. |
+
+## Rarer limits, and which copied folders are seen
+
+**A disk that begins to fail writes while another node restarts can stop a shard.** This happens if only that disk has the newest entry,
+and its process cannot say that the entry was never committed, as after its own restart. The other two then hold just what they would if
+one had acknowledged the entry and come back with an old disk. Mend the disk, or stop that node and run `admin declare-dead`.
+
+**Most clocks of a group, if they are ahead together, close minutes early.** The cluster notices only if they leapt over 10 s at once
+beside a node that ran on and answered, or if a time daemon has set another clock and not theirs. A ledger's time never goes back. So once the
+clocks are right, events that would seem late get `retry` until the true time has caught up, and those that are then older than the lateness are
+`late`. Stored days are safer: they expire only by a time that all of the controller's running clocks show, and not for six hours after a leap of over two days.
+
+**The first node of a cluster that began with one node should be reachable when it starts with a new folder.** If no other node reaches
+it within 5 s, it waits as a new cluster that takes no events. Once one does reach it, it stops, and its folder must be installed again.
+
+**A rolled-back controller forgets operators' actions too.** A revoked token works again ([a store ends most](../docs/reference/backups.md#the-object-store)), a removed node's id can be reused, and older
+settings return. `admin restore` mends these as far as the last backup knows. A drain that was under way must be ordered again.
+
+| What is put back | Seen | By |
+|---|---|---|
+| A copy of the files, also as reflinks or hard links | Yes | The inode and birth time |
+| A Btrfs snapshot, or a received subvolume | Yes, from Linux 4.18 | The subvolume's UUID |
+| A lower layer of an overlay, such as a committed container | Yes | The new birth time that the mark gets in the upper layer |
+| A ZFS clone, or a received dataset | Yes, by ZFS's source; it has not been run | The dataset's id |
+| An LVM snapshot that is mounted in its origin's place, with the file system directly on it | Yes, where `/sys` is mounted; it has run only on staged kernel files | The logical volume's id |
+| `zfs rollback`, or `lvconvert --merge` | **No** | They rewind the volume itself. |
+| An image of a partition, a cloud disk or a virtual machine | **No** | All that is on it returns, the ids too. |
+| The original of a moved folder, in a cluster of one or after all were moved at once. Dropping an overlay's upper layer is the same. | **No** | Nothing that the copy did has reached the original. |
+| A folder that 1.0.0 left | Only as a copy that kept its times, an overlay's layer or a Btrfs snapshot | It records no identity. |
+| A folder that 2.0.0 or 3.0.0 left | Not as a ZFS clone or an LVM snapshot. Of 2.0.0, not as a copy of `data/` alone. | It records no volume, and the logs of 2.0.0 no identity. |
