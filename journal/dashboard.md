@@ -57,3 +57,13 @@ The first counts show after about 20 s either way.
 
 The generator plays the same charts each day, so yesterday hid behind today. Swapping neighbours in the ranking made regional
 hits trade places with unplayed tracks, and the top three were all "New". Each track now loses a different share of its plays each day.
+
+## Checking the dashboard alone
+
+`dashboard/src` holds the page that nodes serve, as plain ES modules that Maven packs without a bundler. Nodes serve flat file names
+only, under a content security policy that forbids inline code and markup made from strings. `bin/test` runs the dashboard's checks if
+it finds Node.js 20, and its browser tests if it also finds Chromium. To run them alone:
+
+    cd dashboard && npm ci
+    npm run format && npm run check               # Prettier, TypeScript and ESLint
+    CHROMIUM=$(command -v chromium) npm test      # against three real nodes

@@ -75,3 +75,15 @@ their package-private access. `client` (38 files) and `cli.plan` (40) stay whole
 A day has one record, `Day`, whose `State` names where it stands and lists every transition. The state is derived from the stored components, so no format changed.
 The plan was to fold the holds into that record too. They stay in `Progress`, because a hold stops all open days at once, and two of them exist before any day has a plan.
 The days that were lost or never recorded stay in `Schedule`, since they have no plan and so no record.
+
+## Which helper to use
+
+| To | Use |
+|---|---|
+| Call another node | `Peers`, with a number from `PeerMethod` |
+| Read a clock, wait with a time limit, or draw a random number | `Environment` |
+| Start a thread | `Environment`, with an `Urgency` if a release or a verdict waits for it |
+| Write a small file, or a snapshot's | `AtomicFile`, `ChecksummedOutput` |
+| Write much that is seldom read, as logs and outboxes do | `DirectOutput`, which bypasses the page cache |
+| Write what look-ups read | `SectionWriter`, which goes through the page cache |
+| Keep a table off the heap | Pages from `counter.file.Pages`, or one region as in `ledger.slot`. `MemoryShares` has the limits. |

@@ -66,4 +66,13 @@ The simulation's classes are not divided by seed: "a tenth of the seeds split" w
 | 49dfe18c, with recorded costs | 1,263 | 28,200 | 4,630 passed |
 
 **The aim of ten minutes is missed by half.** The cores were about 70% busy, so even perfect packing would take 15 minutes. The work itself has to shrink: the planted bugs take 1,500 CPU-seconds, the fault
-checker 2,400, the simulation's seeds 1,800 and `WithholdingIT` 1,400. Packing tighter was not tried, since the tests run real elections. `bin/test --quick`, the watchdog, and a run on two cores or without root have not been tried.
+checker 2,500, the simulation's seeds 1,800 and `WithholdingIT` 1,400. Packing tighter was not tried, since the tests run real elections. `bin/test --quick`, the watchdog, and a run on two cores or without root have not been tried.
+
+## Working with the queue
+
+The queue starts the longest jobs first, divides a long class by its methods, and keeps as many cores free for a job as it used before.
+`.ci/seconds.txt` and `.ci/seconds-long.txt` hold each class's seconds and processor seconds. Each run leaves its logs, and a new such file to
+copy there, in `target/test-logs`.
+
+As root, each job has its own mounts, network, processes and `/tmp`. A test that runs for 15 minutes, or four times its class's usual time
+if that is longer, fails with the threads of all its JVMs in its log.
