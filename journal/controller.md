@@ -59,3 +59,39 @@ and the new ledgers refuse events from before their midnight, which the old ones
 Ties go to the earlier node, so nodes form triples that share all their shards. That keeps Raft peers per node at two, and
 the chance that three random failures lose a shard low. A node's first view must come from a linearizable read: a deposed
 leader's old view would make it delete copies that it was given since.
+
+## The parts of the view, and the waits for a plan
+
+| Part of the view | What it holds |
+|---|---|
+| Topology | The nodes and their [cells](../docs/internals/scale.md#cells), each shard's replicas, the tokens' hashes, the cluster's [level](../docs/guides/upgrading.md#levels), and the nodes under maintenance |
+| Schedule | Each retained day's plan, secret and last publication |
+| Progress | The published minute with a digest for each counter shard, the agreed minute that is being saved, and the test clock |
+
+For example, Tuesday is planned on Monday at 23:00, from Monday's release of 22:55. The noisy measure of how much listeners played sets
+Tuesday's [caps](../docs/reference/configuration.md#caps-that-set-themselves). The listed rows give Tuesday's [known keys](../docs/internals/accuracy.md#known-keys)
+and [prices](../docs/reference/configuration.md#prices-by-key). If its rollups need the catalogue, the plan names the one that is stored at that
+moment. A day takes no events without a plan, so a wait ends at 23:50 (earlier under a longer earliness), or 10 to 20 s after it began if that is later:
+
+| What is missing | What the leader does |
+|---|---|
+| The release | Waits, after an outage up to 2 minutes more for the first release. Tuesday then keeps Monday's caps, and has no known keys or prices. |
+| Its own copy of the catalogue | Hands over to a member that has one. Otherwise it waits for the copy, for 10 minutes at least. |
+| Every copy | Waits, and `status` says what is at stake. Tuesday then has no rollups from the catalogue and no watch list. |
+
+Catalogues, known keys and prices are too large for the view, which names these files by their SHA-256. A majority of the controller's nodes
+syncs such a file before the view names it. Every node then copies it, and replaces its copy if that is deleted or damaged (`SharedFiles`).
+A node lends a large file to two others at a time. The rest ask their neighbours, so each finished copy becomes a source.
+
+## How many shards there are
+
+**Ledger shards are few,** since each Raft group has a fixed cost. A cluster starts with one for each node, or two on a lone node. If the
+controller's machine has eight or more processors, up to 48 nodes start with two each, except on a test clock. As nodes are added,
+shards split until there are one and a half to three a node. A split happens as a minute ends, and a shard is never split and moved at once.
+A shard also splits when it grows too large. Hashing makes all shards reach that size together, and a split makes events wait, so those splits are spread over as much as 45 minutes.
+
+**Counter shards never split.** Counts start from zero at midnight anyway, so each day's plan has its own number of them: four for each node
+that holds shards, within 48 to 128, or one for each node if that is more. The number never falls. So 6 nodes have 48 counter shards, 20 nodes have 80, and 200 nodes have 200.
+
+A node that answers may still be of no use in a failover. `admin.Impairment` lists the reasons, and readiness, `status`, maintenance,
+placement and fitness to lead all judge by it.
