@@ -64,3 +64,21 @@ One thread took 27 million rows of light listeners through a ledger's outflow an
 | Sums of counts only for pages that are on the disk | Nothing above the noise here. They had 7% of the counters' samples in a cluster. | Yes |
 
 The counters take 70 to 100 ns a row there, spread over thirty methods, against [a roofline](counter-rows.md#the-roofline) of about 80 for the same steps. With the outflow they are a fifth of a cluster's time with light listeners, and about a tenth with heavy ones.
+
+## When a minute is counted and saved
+
+A counter shard's three replicas need no consensus, since the ledgers have already fixed their input. Each counts
+[the same rows](../docs/internals/shuffle.md) by itself: up to four times a second, and at once in a backlog or in a minute's last 3 s.
+
+When a replica has the seal of every ledger shard, it closes the minute, decides which keys become [listed](../docs/internals/privacy.md#listing), and reports a
+*digest*. That is a checksum of the day's plan, counts and listings so far. Digests are chained through the day, so the newest one vouches
+for all earlier minutes. The replica then rests until a second after the minute's end, which leaves the processor to the release.
+
+1. **Agree.** Two replicas of every counter shard must report the same digest, all shards must have read the same history of the ledgers,
+   and their rows must [add up to the ledgers'](../docs/internals/shuffle.md#sums). A majority of the controller's processes also confirm that the minute's
+   [seed](../docs/internals/releases.md#salts) has served no other counts.
+2. **Save.** A node writes a minute of over about 100,000 rows to a write-ahead *journal* while it counts them, so the release waits for
+   only one short sync. Checkpoints follow a second later, or are made from the journal after a crash. A smaller minute, a backlog of
+   minutes, or a minute whose journal fell behind is saved by checkpoints at once. Until a checkpoint has written the minute's history, readers get its counts from memory.
+3. **Publish.** The controller logs the minute with one digest for each shard.
+4. **Witness.** A majority records the minute [outside the data directory](../docs/internals/releases.md#witnesses). Only then is it shown.

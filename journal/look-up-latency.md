@@ -95,3 +95,14 @@ those were other keys' counts. The test against the reference caught it, and the
 
 Most of that first top should be noise for every listed key. Only keys near the top need it, but choosing them by their exact counts
 would make the time depend on those counts, so that was not built.
+
+## What a node keeps of releases
+
+| What is kept | From when | What it answers |
+|---|---|---|
+| A release's 4,096 largest rows, merged from all shards | Its third ranking | Every top, or every ranking of risers over one period, whose rows are among them |
+| All its listed rows, with an index of their fields, details and words | The fourth ranking that needs more, if they fit in a twentieth of the heap: about 300,000 rows for each GiB | Every filter, search and grouping |
+| Rankings of up to 256 KiB, and rows of one key | The first request | The same request from a token of the same scope |
+
+A new release starts at the stage that the minute before it reached. Merging runs at the lowest priority, and the counters answer eight rankings meanwhile. Further ones wait for it, and so do all once a minute has had a hundred different rankings.
+Downloads always go to the counters.
