@@ -73,3 +73,50 @@ Each row is one run on a busy machine. The counters' CRC, about 0.05 s, came lat
 Rows are written to files although the log could make them again. Keeping them in memory until the counters' checkpoint takes up to two minutes of them: about
 700 MB on a one-core node at 100,000 events a second, which is short of memory already. Making them again needs an old checkpoint loaded beside the live ledger, whenever any
 counter node restarts. Neither was built. The storing copy has no outbox, which saves a third of those writes.
+
+## Sizes and timings
+
+A chunk is cut at 1 MiB, every 2 s, and every 0.5 s in a minute's last two seconds. A minute's last chunk is its *seal*. The rows that a
+chunk holds for one counter shard are a *slice*. A counter replica keeps one *cursor* for each ledger shard, and accepts only rows that begin exactly there.
+
+The log has the same rows as the outbox, so the outbox needs files only once a snapshot replaces that log. A node with at least 8 processors
+and 3 GiB of heap makes use of this when its disk cannot keep up, which it assumes for 30 minutes after two outbox files in a row took over 100 ms each.
+It then holds rows in memory, and takes one snapshot a minute, just after the counters have saved theirs. So most rows are never written.
+
+The price is that a restart replays up to a minute of log. Rows take at most 128 MiB for each processor, and half the memory that is spare. Beyond that the oldest are written.
+
+The sender holds a credit for a while, to fill the delivery, but not when a release is waiting:
+
+| What the link's streams have | The sender delivers |
+|---|---|
+| All have rows or a seal, or one has 2 MiB | At once |
+| Some have a seal, or a reason to ask elsewhere | After 20 ms, plus 2 ms for each stream |
+| Some have rows | Within 1 s, and sooner near the minute's end |
+| Each has under 4 KiB | Every 10 s |
+| Nothing | An empty delivery after 2.5 s, then less often, down to one in 12.5 s |
+
+A link counts as down once a call fails or a delivery is 1 s late. It is then tried at most every 2 s.
+
+A node reads its own replica of a ledger if it has one, and otherwise the leader's. In a minute's last 5 s it always reads the leader's,
+which has the seal first. A replica that is behind or knows no leader refuses, and the next one is asked.
+
+If all have refused, or a seal is overdue and its link has brought no other seal or backlog for 0.4 s, the counter asks all replicas
+at once. They hold the request, and whichever has the seal first delivers it. Holding it matters, since hundreds of counters that
+polled a leaderless shard could keep it from recovering. Such a shard gets only the renewals of those credits.
+
+A relay keeps the last 8 s of rows, at most 32 MiB, and nothing on disk. Losing one loses nothing, since the counters choose the source and
+hold the cursors. When the link to a relay is down, its sources are spread over the cell's other nodes, in an order that all compute
+alike. A relay that is merely slow is bypassed when a seal becomes overdue, because the ledger's other replicas have other relays.
+
+## How the sums are made
+
+One relay feeds all three replicas of a counter shard. If it dropped a row, all three would agree on the wrong count. Two end-to-end
+checks catch that. Both add up 64-bit terms, each made from one slice's counter shard, length and CRC-32C. They use addition because sums
+merge in any order, and a repeated slice does not cancel out as it would under XOR.
+
+Each counter shard also adds the minute's [seed](../docs/internals/releases.md#salts) to its sum, and the controller subtracts the seed that it expects. So
+the sums also expose a shard that used an outdated seed.
+
+The second check is only as good as the controller's list of ledgers, which must cover every listener once. A cluster's first shards do.
+When a shard splits, each of its later seals names the new shard. The controller starts from the first shards, follows those names, and
+publishes nothing until every shard that it reaches has reported.
