@@ -63,3 +63,26 @@ Reports can now overtake each other, so they carry a serial number.
 Five minutes of 1,000 nodes were to take a quarter of an hour. With two ledger shards a node they took 45 minutes on a busy machine. Three fifths of that is the rows: each of 1,000 nodes
 keeps a cursor for each of 2,000 ledger shards, and advances it for each chunk. For a real node that is little, but one thread does it for all. The scheduler is a tenth. A
 relay that merged its cell's streams into one would cut both, and was not built.
+
+## How cells change, and the timings of two hops
+
+| When | The controller |
+|---|---|
+| A node is added | Puts it in the smallest cell, preferring one that lacks its zone |
+| A node leaves or dies | Rebuilds its replicas within its cell. If the cell cannot take one, or another cell offers a further zone, the whole shard moves. |
+| A cell is half as large again as it should be | Splits it, keeping together the nodes that share shards |
+| A cell is only half as large | Merges it with the next smallest. Below 192 nodes, all cells merge into one. |
+| Cells carry unequal loads | Moves whole shards between them, one replica at a time |
+
+| Traffic | Its way | If the node in between fails |
+|---|---|---|
+| Events | A producer sends one envelope to a gateway in each cell, which the code calls a *door*. The gateway merges what all its producers have for a node into one message a round. A round lasts 6 ms for each node of the cell, up to 250 ms. A request of 24 KiB or more, which is about 500 events, goes directly. | The producer takes the next node: at once if the connection breaks, and otherwise after 1.2 s of silence. It tries its own gateway again every 20 s. A leader that only the gateway cannot reach is reached through a follower. |
+| [Rows](../docs/internals/shuffle.md#two-hops) | Through the node at the same position in the other cell | Another node of that cell stands in. |
+| Reports, views, `latest` and `status` | Through one of the cell's three *heads*, which talk to the controller for it. As a rule, each replica of a shard has a different head. | The node asks the next head, or the controller itself once all three have been silent for two heartbeats. |
+| Reads and verdict totals | Through a node of the asker's own cell, a different one for each replica of a shard | The read asks another replica, or goes through another node. |
+
+Operators' orders, backups and the copying of shards go directly. So does a Java client of 1.0.0, which knows no cells.
+
+The node in between changes nothing: events keep their producer's [try numbers](../docs/internals/wire-format.md#try-numbers), views keep the leader's
+checksum, and reads are still checked against the published digest. One slow shard holds up the others of its cell for at most a round and
+0.3 s. A gateway has at most four messages in flight to a node that does not answer, so a shard in trouble is asked less than a healthy one.
