@@ -115,3 +115,106 @@ At 99d32dbf, 70 seeds ran 82% of 15,120 lines. The server has doubled since, and
 
 `rollup-loses-rows` is no longer caught. It plants its bug in `Outflow.add`, while `Outflow.addAll` takes the open minute's rows past that line, so 200 seeds have the same trace with it and without.
 A test checked only that each patch applies, which is how this went unseen. [T270](bugs/T270.md) mended both.
+
+## The faults and checks of a run
+
+    bench/run simulate --seeds 200                  # small clusters under random faults, as in bin/test
+    bench/run simulate --seed 17 --verbose          # one run, with its faults and the nodes' logs
+    bench/run simulate --relayed --seeds 50         # the same with two or three cells
+    bench/run simulate --ordeals --seeds 90         # one defect that lasts, in each setting
+    bench/run simulate --nodes 200 --cell-size 15   # one large cluster with 200 producers, for five minutes
+    bench/planted/run --simulate                    # does it catch each planted bug?
+    bench/simulation-coverage                       # which of the server's lines does it run?
+
+| Part | In the simulation |
+|---|---|
+| Controller, witnesses, ledgers, feed, counters, reads, backups, the event parsers | The product's code, wired by the same `Services` as on a real node |
+| The Java client | Its engine, without its sockets |
+| Raft | A model with elections, appends, syncs, snapshots, replicas that are loading, and changes of members. The restart gate and the rule for who votes are the product's. The same contract tests (`RaftContract`) run on both the model and Ratis. |
+| Processors | One or two cores a node, at half to full speed. Each wake-up, message, byte and applied entry costs time, and urgent threads go first more often. |
+| Disks | In memory. A sync takes time. Power loss drops or tears writes that were not synced, and undoes renames. |
+| Network | Latency, bandwidth, and the order of requests within a lane |
+| HTTP, TLS, sockets, Ratis, the commands | Not run. [The fault checker](../docs/internals/fault-tests.md#the-checker) covers them. |
+
+| Kind | Faults |
+|---|---|
+| Processes | Kill, stop, pause or power loss of one node; kill or power loss of all, also with one that stays dead (`declare-dead`); a restart beside a dead node; a starved processor; full memory |
+| Network | Partitions, also one way; slow links; lost messages |
+| Disks | Slow, full, empty, old or damaged, also old from a time when its group had shrunk |
+| Others | A wrong clock; a spike; a replica that counts under a wrong secret; adding a node; growth that splits the ledgers; draining a live or a dead node; an operator's orders |
+| A stale node, in seeds of its own | Both of its clocks jump; it misses a raise of the lateness; it leads the controller without room for the catalogue |
+| Disasters, with the operator's way out | Two replicas lost (`declare-lost`); every disk rolled back (`abandon-day`) or emptied (then `restore`); the controller lost |
+
+| Check | How |
+|---|---|
+| P1 | A question gets the same answer from every node, and again at the end. A mark of a delay is the same whenever it is as of the same release. |
+| P2 | Each value that is read, less its noise, equals the count of the verdicts. No event is counted twice. |
+| P3 | The latest minute never goes back, none comes before its end, and a download has every key above the threshold. |
+| P4 | Each listener's counted events fit the day's caps. No event that fits is refused, unless its listener could be paced or, with large caps, has over 120 events. |
+| P5 | No minute is published with two digests, no day under two plans, and a rollback halts the cluster. |
+| Recovery | Within five minutes of the last fault every event has its verdict, releases have caught up, `status` has no problem, and each counter shard's three replicas answer for each readable minute. |
+| Errors | No node throws or logs an exception that a fault does not explain. |
+
+The command exits with 1 if a check fails. Its last line has these figures:
+
+| Key | Meaning |
+|---|---|
+| `violations` | Broken promises, summed over the seeds |
+| `max_lag_s` | From a minute's end until the first node knows its release, on the real clock |
+| `messages_per_node_s`, `peers_per_node` | What the busiest server sends and receives, and with how many machines |
+| `trace` | A hash of every step's time and every message's bytes |
+
+An ordinary run ends its faults, so a cluster could pass it by waiting. With `--ordeals`, one defect stays until the cluster has shown twice,
+80 s apart, that verdicts and releases go on with no operator. Meanwhile `status` may advise giving up
+data only for replicas that are gone for good. Ninety seeds cover every combination.
+
+| | |
+|---|---|
+| Defects | A disk that hangs, fails writes or fails reads; one cut link; a port that drops calls; a newcomer whose replicas never arrive |
+| Beside | Nothing; midnight; a move; another node's restart, later or already under way |
+| Clusters | Three nodes; four or five; two cells |
+
+`SparingTest` makes one node ail, and stops another as soon as `status --wait`, `maintenance begin`, readiness or a drain says that it can
+be spared. Verdicts and releases must go on.
+
+`LastResortTest` gives `declare-lost` or `abandon-day` while a fault heals or shifts. The order may not act once the nodes are back, nor lose
+an event that is sent after it.
+
+## The costs and incidents of large runs
+
+`--nodes` runs one cluster of one-core machines in three zones, at default settings. Each of `--producers` sends a batch every `--batch-ms`, and
+all together send `--rate` events a second for each node. `--cell-size` sets its [cells](../docs/internals/scale.md), and `--faults` names faults of the small runs that strike in turn.
+The model charges these costs:
+
+| Cost on the fastest machine; the slowest takes twice as long | | From |
+|---|---|---|
+| A message, at each end | 27 µs | Measured: a request and its reply cost the sender 55 to 107 µs on one-core cloud machines. |
+| A byte, at each end | 6 ns | Derived from what a loaded server's tunnels and network threads took. The even split is a guess. |
+| A new connection, at each end | 9 ms | Derived from 1,600 handshakes between two fresh JVMs on slowed cores |
+| Waking a thread | 10 µs | A guess |
+| The events' own work | Half of each core, set aside | A guess, from servers that were 55 to 97% busy |
+
+A simulated cluster takes thousands of events a second, not millions. So it shows storms of messages and of connections, but not of bytes, and at a low `--rate` it
+sends fewer messages for events than a loaded cluster would.
+
+`--incidents` strike three minutes apart, the first after 110 s:
+
+| Incident | What happens |
+|---|---|
+| `COLD_START` | Every server is killed, and all start 10 s later with the producers' backlogs waiting. |
+| `LEADERLESS_CELL` | For a minute a cell's nodes cannot reach each other, while everybody else can reach them. |
+| `ONE_PERCENT` | One server in a hundred, all in one zone, loses power as a minute ends, and stays off for 70 s. |
+| `ZONE_CUT` | For 45 s a zone reaches neither the other zones nor any producer. |
+| `CONTROLLER_LOST` | The controller's leader loses power as a minute ends. |
+
+An incident breaks `RECOVERY` if in any minute the busiest server has over three times the messages that it had before. It does so too if, in the
+third minute, messages, lag or acknowledgements are over half as high again as before (the last two with 0.5 s to spare).
+
+Before the last line comes one for each minute:
+
+| Key | Meaning |
+|---|---|
+| `lag_s`, `ack_p99_s` | The longest wait for a release, and the p99 of the batches that were answered |
+| `most_peers`, `median_peers` | The machines, producers included, that a server exchanged messages with |
+| `most_messages_s`, `median_messages_s` | Sent and received in a second. `by_method` divides up the busiest server's. |
+| `most_busy`, `median_busy` | The share that a server used of what the events leave of its core |
