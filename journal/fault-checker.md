@@ -267,3 +267,123 @@ test or fixture from commit c4a80fe on, failed or not, and wrote the rows from `
 closed. It was refused before the drain, and the drain then waited and said why. Lost keys gave 503, never a value. The drain
 ended only after `abandon-day`, as the open day's ledgers were gone too; the docs now say so. A restore brought the closed day back,
 a given-up node that returned was not served, and the next day was published.
+
+## What the checker requires
+
+`bench/run faults` records everything that its clients send and get back, and judges that record at the end. The writers use HTTP, the
+Java client and Kafka, through random nodes. They hang up on some requests, resend events in other batches and with other payloads, and
+include late, early and invalid events and listeners at the caps. The readers use every kind of read, for the main key and each rollup,
+and read every minute again at the end.
+
+| Reported as | What the judge requires |
+|---|---|
+| `P1_ONE_VALUE` | A key and minute has one `count`, interval, `estimate` and `listed`, however it is read. A `change` follows from its counts, across midnight too, and a `sum` from its rows. |
+| `P2_EXACTLY_ONCE` | Each count lies in the range above, or with noise within 8 standard deviations of it. An event whose every attempt was refused is in no count of the main key. An acknowledged event, or a committed Kafka record that was not stored as refused, comes back as a `duplicate` of the same minute, even with another payload. It is `late` only once its whole day is. |
+| `P3_WHOLE_AND_IN_ORDER` | No minute is missing or early, and no download or ranking leaves out a listed key. A key above the day's largest threshold is listed, and stays so. The stream and `export --kafka` give each release once, in order and with its marker, across breaks and kills. |
+| `P4_CAPS` | No listener's acknowledged events cost more than the caps allow, with repeats priced in their cheapest order. Without noise, a rollup's counts add up to no more than its points pay for. |
+| `P5_BUDGET` | The day's parameters never change, and the noise has its stated size. Only known keys are listed below the floor or the least threshold. Nothing is published once every `data` folder is rolled back. |
+| `LATEST_NEVER_GOES_BACK` | `latest` is at least the newest minute that anyone had read. |
+| `REFUSALS_ARE_JUSTIFIED` | The clock or the listener's other events explain each refusal. |
+| `DOCUMENTED_ANSWERS` | Each event has one result, and each status code is a documented one. A refusal has its `reason`, an error its `detail`, a 429 or 503 its `Retry-After`, and a test cluster its header. An interval reaches 1.96 standard deviations each way. The Java client gives no `RETRY` before its deadline. |
+| `VERDICT_TOTALS` | A node's totals hold no more than the answers that came from it, plus those that never arrived. |
+| `RECOVERY` | Afterwards every node comes up, lost replicas are rebuilt, and every event gets a verdict within `--patience`. |
+
+The judge allows for two things that a client cannot see. No verdict tells of a rollup's own caps, so where they may have refused a
+listener's events on a key, the rollup may hold from none of them up to its `per_key`. And self-set caps may thin a listener who has spent 40 points and a third of the day's.
+Large caps may refuse 0.03% of the events that had room, plus what chance explains, among listeners with over 120 events. Each also has a bound of her own.
+
+Three more checks are about time. A starved machine can miss them, so under `--untimed`, which the tests use, a miss is only printed:
+
+| Reported as | Target |
+|---|---|
+| `SERVICE_IN_TIME` | When the checker kills or pauses one node, or triples the load, acknowledgements resume within 3 s, the release is at most 5 s late, and reads succeed on another node. |
+| `RETRY_IN_TIME` | A node that runs throughout answers within 8 s, and the Java client within 2 s of its deadline. |
+| `TOTALS_KEPT` | A node's verdict totals keep every answer that it outlived by 3 s, unless its disk was lost. |
+
+Waits and totals are judged on up to eight nodes. The checker probes each five times a second to learn when it ran, and creates an ingest
+token for it, which it revokes at the end.
+
+The command exits with 1 on a violation or a miss. Its last line is JSON, in which `violations`, `violated`, `missed` and `examples` say what went
+wrong. Look also at `events_acknowledged`, `values_checked` and the other counts of evidence, since a check that had none has shown nothing.
+`acknowledgements` and `releases` say how the service suffered. A batch's wait ends at 12 s, when the client gives up, and a stall lasts while any batch waits over a second.
+
+## Running it on one machine, and with faults that last
+
+    bench/run faults --seed 4 --nodes 5 --duration 10m
+    bench/run faults --mode noisy --faults KILL_ALL,OLD_DISK --config bench/faults/squared.toml
+
+This starts a cluster, strikes it with one fault after another, and last rolls every disk back. `--help` lists the faults, among them a slow node,
+a clock's jump, a changed lateness and a missing catalogue. As root, it puts nodes on ext4 volumes that can fill, hang or lose their unsynced writes. `FaultsIT` is a short form.
+
+The default mode has a test clock and no noise, so counts are checked exactly. `noisy` adds real noise, and `real` the real clock as well.
+The default settings, `bench/faults/spaced.toml`, have fixed caps of 120 points, estimates and two rollups. `large.toml` has large caps.
+
+`bench/network-faults` puts five nodes in network namespaces, cuts links both ways or one way, slows them, drops packets and kills nodes.
+While it runs, start any other checker under `unshare -m`, or those namespaces keep that checker's volumes mounted.
+
+A cluster can pass those runs by waiting. An *ordeal* is a defect that lasts 80 s or more. Meanwhile events must get
+verdicts and minutes must be published with no operator, and `status` must not advise giving up data. It needs root and nftables, and `OrdealsIT` is a short form.
+
+    bench/ordeals --ordeals DROPPED_DIALS+MIDNIGHT,FAILING_WRITES+RESTART,STUCK_NEWCOMER
+    bench/ordeals --ordeals CUT_LINK+MOVE --nodes 6 --config bench/faults/cells.toml
+
+| Defect | What happens |
+|---|---|
+| `HUNG_DISK` | Every write of one node waits. |
+| `FAILING_WRITES`, `FAILING_READS` | Every write of one node fails, or every read and write. |
+| `CUT_LINK` | Two nodes' calls to each other are dropped. |
+| `DROPPED_DIALS` | All calls to one node's peer port are dropped. |
+| `STUCK_NEWCOMER` | A node joins, and its disk hangs once shards move. |
+
+Each may come beside `MIDNIGHT`, a `MOVE` or another node's `RESTART`, or begin while that node is down (`RESTART_UNDER_WAY`).
+
+## Running it against a cluster, and under load
+
+Cause the faults yourself, and end them within `--duration`. The checker follows nodes as they come and go, and prints
+each stall and each minute's lag. Other traffic does not disturb it, but mind these points:
+
+- The settings must not change during the run. Self-set caps therefore need `caps.expected_events`, and must not cross midnight.
+- The checker moves a test clock itself, so run only one against a test cluster. On the real clock, its machine must be within 5 s of the true time.
+- It cannot tell an emptied, full or slow disk from a crash that lost too much. So it only lists verdict totals that shrank, under
+  `lost_perhaps_with_a_disk`. Compare those with your log of faults. Give `--untimed` if its own link is lossy.
+- The record stays in memory, so allow about 1 GiB of heap for each million events.
+- On a machine without Maven's repository, copy `bench/target` and `bench/faults/broker/target` there, and use `bench/run --built`.
+
+The record limits the checker to some thousands of events a second. `--bulk` adds listeners of the
+[shape `tidewell`](../docs/reference/generator.md#shapes) at any rate, through four Java clients. Allow them a core for each 500,000 events a second.
+
+    bench/run faults --dir check --rate 200 --bulk 300k:20m,900k:2m --bulk-scale 0.025 --fault-log faults.log
+    echo "$(date -u +%FT%T.%3NZ) kill" >> faults.log      # as you cause each fault
+
+For these events, [a sample of keys](../docs/internals/benchmarks.md#what-the-reports-check) is compared with the verdicts. A difference is a
+`P2_EXACTLY_ONCE`, and so is an event that has no verdict after `--patience`. Waits run from when an event was due, so they include the
+backlog that a fault leaves. `logged_faults` has the worst wait and lag from each line of the log until the next. A test clock here ends its
+minutes when the real one does, and the lag then includes the request that moves it.
+
+A checker that never fails proves nothing. `bench/planted/run` plants each patch in its folder, and expects the checker to name the broken promise.
+The patches remove the restart gate, forget ids at midnight, and so on. The one that acknowledges before the sync needs root, the one for Kafka needs a broker's address in `BROKER`, and
+`polling-storm` is beyond the checker. `PlantedBugsIT` fails if a bug no longer takes effect: the test that its patch names must catch it, or else the simulation.
+
+## The scripted tests
+
+Those marked † run only with `bin/test -Dlong`. The tests of full disks, power loss and links need root, and the clock test needs
+`faketime`. Each is skipped otherwise.
+
+| Subject | Tests |
+|---|---|
+| Idle shards, and late, early or wrongly timed events | `ExactCountsIT`, `VerdictsTest`, `LedgerModelTest`, `EventRulesTest`, `TimeFormatTest`, `IngestTest`, `CommandsIT` |
+| Lost answers, resends and overtaken tries | `ExactCountsIT`, `DispatcherTest`, `LateTryTest`, `KafkaIT`† |
+| Clocks that jump | `WrongClockIT`†, `VerdictsTest`, `SampledClockTest` |
+| Kills, power loss and faulty links | `ExactCountsIT`, `NoisyClusterIT`†, `FaultsIT`†, `ReplicationTest` |
+| Full disks and quotas | `FullDiskIT`†, `DiskGuardTest` |
+| Torn and damaged files | `DamageTest`, `DamagedDayTest`, `ChecksummedFileTest`, `RecoveryTest`, `OutboxTest` |
+| Faults that last | `OrdealsIT`†, `OrdealsTest`†, `SoakTest`†, `LastingFaultTest`† |
+| A dead node while others restart | `DeadPeerIT`†, `ShrinkTest` |
+| New, copied and rolled-back folders | `WithholdingIT`†, `SnapshotIT`†, `NewDiskIT`†, `CopiedFolderTest`, `FileIdentityTest`, `RosterOffersTest`, `WitnessTest`, `ControllerLeaderTest` |
+| Moves, splits, drains and rolling restarts | `MembershipIT`†, `MembersTest`, `LedgerServiceTest`, `MissedSplitTest`, `PlannerTest` |
+| Rolling upgrades | `UpgradeIT`†, `UpgradeTest`, `MaintenanceTest` |
+| A flood with a bot and a hit track | `OverloadIT`†, `ProposerTest` |
+| Counters that disagree, and faulty relays | `DisagreementIT`†, `RecoveryTest`, `CalendarTest`, `ShuffleTest` |
+| Lost majorities, and the ways out | `LostLedgerIT`†, `WithholdingIT`†, `TotalLossIT`†, `WritingOffTest`, `HealthTest`, `ControllerBackupTest` |
+| Erasure without a quorum | `LeaderlessErasureIT`†, `KeyErasureTest`, `FoldTest`† |
+| Several days, in New York time with Arabic digits: listeners are erased, and disk, memory, threads and open files stay level | `EnduranceIT`† |
