@@ -12,7 +12,7 @@ public record Costs(long handOver, long message, long messageByte, long handshak
     /** Round figures, of the order that real nodes show. */
     public static final Costs ROUND = new Costs(5_000, 20_000, 4, 0);
 
-    /** Of the fastest one-core cloud machines. docs/internals/simulation.md says which figures are measured, and which guessed. */
+    /** Of the fastest one-core cloud machines. journal/simulation.md says which figures are measured, and which guessed. */
     public static final Costs SMALL_MACHINE = new Costs(10_000, 27_000, 6, 9_000_000);
 
     /** For judging events, of which each takes some tens of bytes in a log's entry. */
