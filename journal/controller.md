@@ -64,13 +64,13 @@ leader's old view would make it delete copies that it was given since.
 
 | Part of the view | What it holds |
 |---|---|
-| Topology | The nodes and their [cells](../docs/internals/scale.md#cells), each shard's replicas, the tokens' hashes, the cluster's [level](../docs/guides/upgrading.md#levels), and the nodes under maintenance |
+| Topology | The nodes and their [cells](../docs/internals/scale.md#cells), each shard's replicas, the tokens' hashes, the cluster's [level](../docs/guides/upgrading.md), and the nodes under maintenance |
 | Schedule | Each retained day's plan, secret and last publication |
 | Progress | The published minute with a digest for each counter shard, the agreed minute that is being saved, and the test clock |
 
 For example, Tuesday is planned on Monday at 23:00, from Monday's release of 22:55. The noisy measure of how much listeners played sets
-Tuesday's [caps](../docs/reference/configuration.md#caps-that-set-themselves). The listed rows give Tuesday's [known keys](../docs/internals/accuracy.md#known-keys)
-and [prices](../docs/reference/configuration.md#prices-by-key). If its rollups need the catalogue, the plan names the one that is stored at that
+Tuesday's [caps](../docs/reference/configuration.md). The listed rows give Tuesday's [known keys](../docs/internals/accuracy.md#known-keys)
+and [prices](../docs/reference/configuration.md). If its rollups need the catalogue, the plan names the one that is stored at that
 moment. A day takes no events without a plan, so a wait ends at 23:50 (earlier under a longer earliness), or 10 to 20 s after it began if that is later:
 
 | What is missing | What the leader does |

@@ -350,7 +350,7 @@ each stall and each minute's lag. Other traffic does not disturb it, but mind th
 - On a machine without Maven's repository, copy `bench/target` and `bench/faults/broker/target` there, and use `bench/run --built`.
 
 The record limits the checker to some thousands of events a second. `--bulk` adds listeners of the
-[shape `tidewell`](../docs/reference/generator.md#shapes) at any rate, through four Java clients. Allow them a core for each 500,000 events a second.
+[shape `tidewell`](../docs/reference/generator.md) at any rate, through four Java clients. Allow them a core for each 500,000 events a second.
 
     bench/run faults --dir check --rate 200 --bulk 300k:20m,900k:2m --bulk-scale 0.025 --fault-log faults.log
     echo "$(date -u +%FT%T.%3NZ) kill" >> faults.log      # as you cause each fault

@@ -184,7 +184,7 @@ together (d4194cd). It had the real clock, real noise, two rollups, the checker 
 ## What each fault costs
 
 These tables assume three replicas, with processor time and memory to spare. "A few seconds" is an election and the producers' retries.
-Small, busy machines can take much longer, and [Results](../docs/results.md#waits-after-faults) has the measured waits.
+Small, busy machines can take much longer, and [Results](../docs/results.md) has the measured waits.
 
 | Fault | Cost | What is left for the operator |
 |---|---|---|
@@ -193,13 +193,13 @@ Small, busy machines can take much longer, and [Results](../docs/results.md#wait
 | Every node loses power | The time to restart and open the listeners' files | Nothing |
 | One node stays away for 60 s | Its replicas are rebuilt on others, if a node can take them. | `admin drain` or `replace` it |
 | Most of a zone (two nodes or more) or a fifth of all nodes (four or more) stays away | Their shards go on with two replicas. Nothing is rebuilt for 30 minutes, and then only on disks with room for the rest of the day. Once most are back, the others get five more minutes. | Bring them back. If they are lost, `admin replace` or `drain` acts at once. |
-| One node's disk, processor or link is slow | It [hands over its shards](../docs/internals/faults.md#a-slow-leader) once verdicts have been slow for 30 s. If it [cannot follow](../docs/internals/ledger.md#a-slow-follower) either, its copies move to other nodes. If there are none, intake slows to its pace. | Replace it, if it lasts |
+| One node's disk, processor or link is slow | It hands over its shards once verdicts have been slow for 30 s. If it [cannot follow](../docs/internals/ledger.md#a-slow-follower) either, its copies move to other nodes. If there are none, intake slows to its pace. | Replace it, if it lasts |
 | One node cannot be dialled, as behind a wrong firewall rule | About ten seconds. It hands over its shards, and is left out of their groups. | Mend the rule |
 | One link between two nodes is cut | Some shards wait until their group has left one end out, or that end's lease is over. | Mend it |
 | One disk hangs or refuses writes | Its groups leave it out, and after 60 s its replicas are rebuilt on others. | Replace it |
 | One disk is emptied, old or damaged | It is refilled from the others. | Nothing |
 | One disk is full, or nearly | The node hands over its shards, and catches up once it has room. It leads a large shard again after a minute with room. | Make room |
-| One node's [memory is full](../docs/reference/nodes.md#full-memory) | A few seconds. It hands over its shards, and follows them from its files. | Add nodes |
+| One node's [memory is full](../docs/reference/nodes.md) | A few seconds. It hands over its shards, and follows them from its files. | Add nodes |
 | A `witness` file is damaged, or unreadable for five minutes | None. It is written anew, and vouches again once the others have told it the newest release. A cluster of one or two nodes waits while it is unreadable, and halts if it is damaged. | In that small cluster, `admin declare-moved` |
 | One clock is wrong | None | Mend it before a second goes wrong |
 | Two clocks of three leap ahead, or their nodes restart with them ahead | None while the third node runs: they keep its time, and go on doing so if it falls silent, until they restart. Events that seem early or late get `retry`. | Mend them, or the third if it is slow. If it is slow and dead, restart the others. |
@@ -209,7 +209,7 @@ Small, busy machines can take much longer, and [Results](../docs/results.md#wait
 | A node dies for good while its groups have left another out | Their common shards | Start the left-out node, and run `admin declare-dead` |
 | One node does not survive a power cut | Its shards | `admin declare-dead` |
 | One node is dead, one is emptied or copied, and the third restarts | Their common shards | `admin declare-dead` |
-| The controller has no leader, or a node cannot reach it | Events after 20 to 30 s, and [reads](../docs/reference/nodes.md#a-node-without-a-controller) after 50 to 60 s | Bring it back |
+| The controller has no leader, or a node cannot reach it | Events after 20 to 30 s, and [reads](../docs/reference/nodes.md) after 50 to 60 s | Bring it back |
 | One of the controller's folders is a copy or new, while another node is down | Events and releases | Start that node, or `admin declare-moved` |
 | Every disk is nearly full | Events. Releases go on while any room is left. | Make room |
 | Two of a shard's disks are full, or all its nodes' memory | That shard's events. Releases go on. | Add nodes |
@@ -257,7 +257,7 @@ clocks are right, events that would seem late get `retry` until the true time ha
 **The first node of a cluster that began with one node should be reachable when it starts with a new folder.** If no other node reaches
 it within 5 s, it waits as a new cluster that takes no events. Once one does reach it, it stops, and its folder must be installed again.
 
-**A rolled-back controller forgets operators' actions too.** A revoked token works again ([a store ends most](../docs/reference/backups.md#the-object-store)), a removed node's id can be reused, and older
+**A rolled-back controller forgets operators' actions too.** A revoked token works again ([a store ends most](../docs/reference/backups.md)), a removed node's id can be reused, and older
 settings return. `admin restore` mends these as far as the last backup knows. A drain that was under way must be ordered again.
 
 | What is put back | Seen | By |

@@ -148,11 +148,11 @@ that most clocks of the shard or of the controller have reached. Only that enter
 
 | The node | Goes by |
 |---|---|
-| Hears too few clocks | The last agreed time, carried forward by its monotonic clock, but not beyond its wall clock. A pause or a jump counts as 10 s, and in full after a minute with no agreed time, unless an upgrade from 4.0.0 is unfinished. While a log ends in uncommitted entries, which the other replicas may still need, the logs' keys go by the 10 s. |
+| Hears too few clocks | The last agreed time, carried forward by its monotonic clock, but not beyond its wall clock. A pause or a jump counts as 10 s, and in full after a minute with no agreed time. While a log ends in uncommitted entries, which the other replicas may still need, the logs' keys go by the 10 s. |
 | Has restarted, and hears too few | The same, from the time that it notes on its disk once a minute. After 20 minutes down, it erases 20 minutes late. |
 | Has not seen today's plan | The lateness of the last settings that it saw. After its time has leapt, it first waits a minute for the plan. |
 
 A guess can be wrong, as when the lateness was raised while the node was away. A replica that has erased more than is agreed gives no
 verdicts and declines to lead. Once all of the shard's replicas work, it is deleted and refilled from the leader, one such replica at a time.
 Only if none has the day do its events become `late`. Listeners that an earlier release stored are
-[erased in another way](../docs/guides/upgrading.md#the-day-of-an-upgrade-from-300-or-earlier).
+[erased in another way](../docs/guides/upgrading.md).
