@@ -48,7 +48,7 @@ Tests that wait for no real clock now reserve one core. By the classes' times, p
 
 ## For 6.0.0
 
-Four of twelve submissions had been lost to a failed run, and a run took 23 minutes and 26,000 CPU-seconds on 32 idle cores.
+Runs had often failed by chance, and took 23 minutes and 26,000 CPU-seconds on 32 idle cores.
 
 | Change | Why | Its own gain |
 |---|---|---|
