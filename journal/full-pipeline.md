@@ -1,6 +1,6 @@
 # More events for each CPU-second, without a new ledger
 
-**Local changes make light listeners about a quarter faster, and heavy ones about an eighth. Twice Flink is far off.** Three nodes hold 1.5 million light events a second only if they do not share a slow disk.
+**Local changes make light listeners about a quarter faster, and heavy ones 7%. Twice Flink is far off.** Three nodes hold 1.5 million light events a second only if they do not share a slow disk.
 [The results](../docs/results.md#beside-flink) have the final runs. This entry follows [written-bytes.md](written-bytes.md).
 
 ## The problem, and the choice of approach
@@ -63,7 +63,7 @@ A kill of one node at the end of those runs cost these seconds, until every shar
 
 The sizes are estimates from the events taken. Release lag ranks above processor time, and a shard of 4 GB took over 5 s to open on eight cores. So the successor stays cold only below 48 MiB for each processor, and below 1.5 GiB.
 Shards under 16 MiB stay warm, which costs little. **The gain therefore ends once a shard has outgrown that limit.** At 1.5 million light events a second on three nodes, that is after about four minutes.
-It lasts all day for a service with some hundred million events a day on such machines, and only for the first minutes of Tidewell's day.
+It lasts all day for a service with about three hundred million events a day on such machines, and only for the first minutes of Tidewell's day.
 
 ## What failed, or was not built
 
@@ -84,14 +84,56 @@ Another was that two profiles in a row compare. A fresh virtual machine pays its
 ## The roofline, and what stands in the way
 
 The study's least cost for a design with three logs, one judge and three counters is 1,510 ns for a light event and 1,240 for a heavy one, on a slower Xeon and without Raft, compilers or collector.
-Half of Flink is about 1,750 and 850 ns on the EPYC.
+Half of Flink is about 1,640 and 880 ns on the EPYC.
 
-- **Heavy listeners cannot reach twice Flink.** The client, the network, three logs and three counters take 800 ns before any judging.
-- **Light ones need the other ledger, and more.** The three copies' rows, runs and checkpoints take about 1,000 ns. Without two thirds of that, an event would still take 2,800.
+- **Heavy listeners cannot reach twice Flink.** The client, the network, three logs and three counters take 800 of those 880 ns, before any judging.
+- **Light ones need the other ledger, and more.** The three copies' rows, runs and checkpoints take about 1,000 ns. Without two thirds of that, an event would still take about 2,900.
 - **No single piece is left to tune.** No method has more than 3% of the samples.
 - **One shared disk needs under 290 bytes an event,** at 430 MB/s. Three logs take 172, runs 85, images and ids 65, and counters 56. Nearly all of that is hashes and track ids, which do not compress. Only a ledger without runs fits.
 
 ## The Kafka case
 
-`peer --cases kafka` had ended in an error in three runs of 4.0.0, whose messages were not kept. Four runs passed today, also far behind the offered rate. Pausing the nodes in turn for 3 s did make it fail: "of 4,650,000 events the cluster counted 4,636,360".
+`peer --cases kafka` had ended in an error in three runs of 4.0.0, whose messages were not kept. Four runs passed now, three of them far behind the offered rate. Pausing the nodes in turn for 3 s did make it fail: "of 4,650,000 events the cluster counted 4,636,360".
 The trial wanted a `counted` verdict for every event, but one whose first answer was lost comes back as `duplicate`. It now allows for those, and prints both numbers. In the same trial they then agreed exactly, at 2,536.
+
+## The figures that these runs replace
+
+### Beside 4.0.0
+
+`bench/run main --minutes 1 --quick` on a fresh 32-core AMD EPYC virtual machine with one disk. 5.0.0 (fb275b41) and 4.0.0 ran in turn, three times each. Neither holds the 1.5 million light events a second that were offered.
+
+| Release | Thousand events per CPU-second | Taken, millions a second | Lag, s |
+|---|---|---|---|
+| 5.0.0 | 211, 229, 245 | 1.19, 1.29, 1.28 | 0.51, 1.76, 0.95 |
+| 4.0.0 | 201, 232, 261 | 1.30, 1.47, 1.30 | 0.56, 0.56, 0.57 |
+
+### Beside Flink
+
+`bench/run peer --minutes 3` on a fresh 32-core AMD EPYC virtual machine with one disk, which ran nothing else, with 1.5 million events a second offered. [Running the benchmarks](../docs/internals/benchmarks.md#beside-flink) has the method.
+3.0.0 (404420b2) and 4.0.0 (cc3f63ea) ran in turn, three times each, and Flink once between them. All passed their checks. The host had other tenants, and the runs vary widely.
+
+| Listeners | Program | Thousand events per CPU-second | Taken, millions a second | Ack p99, s | Worst lag, s | Memory, GB |
+|---|---|---|---|---|---|---|
+| Heavy | 4.0.0 | 428, 324, 294 | 1.50, 1.50, 1.47 | **1.9, 9.7, 4.5** | **0.41, 0.97, 0.63** | 11 to 15 |
+| | 3.0.0 | 228, 226, 242 | 1.31, 1.37, 1.47 | 27, 17, 13 | 2.5, 2.2, 1.8 | 10 to 12 |
+| | Flink | 418 | 1.50 | 0.11 | 0.35 | 18 |
+| Light | 4.0.0 | **184, 202, 185** | **1.02, 1.20, 1.15** | **58, 39, 44** | **1.2, 1.7, 1.1** | 28 to 33 |
+| | 3.0.0 | 377, 339, 401 | 1.50, 1.46, 1.50 | 4.5, 9.7, 2.6 | 4.6, 8.0, 3.2 | 28 |
+| | Flink | 188 | 1.50 | 3.9 | 0.63 | 33 |
+
+**By the medians, 4.0.0 is 1.4 times as fast as 3.0.0 with heavy listeners, and half as fast with light ones, whose rate it does not hold.** Its three copies wrote 240 to 300 bytes for a heavy event, and 420 to 440 for a light one.
+**No run met the aim of 0.3 s for the lag or the ack p99.** No heavy run of ten minutes is among them.
+
+| Events per CPU-second over | Measured | Target |
+|---|---|---|
+| Flink's, with heavy listeners | **0.78** | 1.3 |
+| Flink's, with light listeners | **0.98** | 2.2 |
+| Kafka and Flink's, without duplicates, heavy | **2.1** | 3 |
+| The Java client's, over HTTP | 0.67, 0.68, 0.72 | 0.6 |
+| The Java client's, from Kafka | **Not measured** | 0.6 |
+
+The last three rows are from a second such machine, at 496ae996. There `heavy` made 375,000 and `flink_dedup_heavy` 177,000, once each; the latter took only 1.23 million a second, so the rates were unequal. All three runs of `kafka` ended in an error.
+With light listeners and one measured minute, that build made 254, 246 and 252 thousand, in turn with 115, 143 and 143 for the first baseline (680604e). HTTP is compared with those runs.
+
+The ratios to Flink rest on one run of it, and depend on a run's length: over one minute, on another machine, it made 516,000 with heavy listeners and 317,000 with light ones. The workloads have fixed caps, so pacing's cost is not in these figures.
+Flink's memory reflects its heap's setting more than its need. The check of counts would have seen an even loss of 0.5% with light listeners, and of 4% with heavy ones.

@@ -66,5 +66,5 @@ What remains for a copy is about 57 bytes of log, 28 of runs, 24 of checkpoints,
 
 ## Over three minutes
 
-The gain in rate does not show in longer runs. With both changes, [three runs of three minutes](../docs/results.md#beside-flink) took 1.02 to 1.20 million light events a second, and an earlier build took 1.15 over five on another machine.
+The gain in rate does not show in longer runs. With both changes, [three runs of three minutes](full-pipeline.md#beside-flink) took 1.02 to 1.20 million light events a second, and an earlier build took 1.15 over five on another machine.
 So held rows may not be worth their slower restart. They need a run of that length with and without, and a fault check that reaches them; four tries at that did not.

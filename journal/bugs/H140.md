@@ -11,6 +11,6 @@ On one machine, a node of four could receive only 4 Mbit/s. Killing another then
 Three twins went with it: a member that is up but left out of the voters was never replaced, nor was a slow node's counter copy, and `maintenance begin` overlooked a slow follower.
 
 **Cost.** A slow node now slows its shards, for about 40 s where another node can take its copies, and for as long as it is slow where none can. Naming and replacing a slow follower wait for level 5.
-With three nodes on one saturated disk, [the rate taken](../../docs/results.md#beside-400) was a little lower than 4.0.0's. That run had other fixes too.
+With three nodes on one saturated disk, [the rate taken](../full-pipeline.md#beside-400) was a little lower than 4.0.0's. That run had other fixes too.
 
 **Tests.** `SlowFollowersTest` for the pace, `SlowFollowerTest` for the measure on Ratis, and `LaggingCopiesTest` for the controller.
