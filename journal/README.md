@@ -117,6 +117,7 @@ bug of the last round of testing: who found it, its cause, the fix and the test.
 | | [design-review.md](design-review.md) | Repeated logic, dead code, and the manual against the program |
 | | [leaks-review.md](leaks-review.md) | A check of the mended wrong answers and leaks, and of two loosened tests |
 | | [layout.md](layout.md) | Modules, packages, and the classes that were renamed |
+| | [fault-checks-6.md](fault-checks-6.md) | Recorded runs of 6.0.0 under faults, checked against the promises |
 | | [test-queue.md](test-queue.md) | Running the tests of all modules from one queue |
 | | [runs-of-1.0.0.md](runs-of-1.0.0.md) | The figures of the first release, on one machine and on many |
 | | [earlier-results.md](earlier-results.md) | The figures of 2.0.0 and 3.0.0 |

@@ -56,7 +56,7 @@ final class ImportCommand implements Callable<Integer> {
     AdminCommand admin = new AdminCommand();
 
     @Parameters(
-            paramLabel = "FILE",
+            paramLabel = "SOURCE",
             arity = "1..*",
             description =
                     "The files, or - for standard input. Objects in a bucket are named as in 's3://plays/*.parquet?region=eu-west-1'.")

@@ -103,7 +103,9 @@ public final class KnownKeysPlanner {
             spentWhenHurried = spentWhenHurried == 0 ? spent : spentWhenHurried;
         }
         // A draft that is hurried out of a catalogue still has to write down what it has found.
-        if (underWay ? spent >= (catalogue == null ? 2 : spentWhenHurried + 2) : spent >= 1 && (coming || draft != null)) {
+        if (underWay
+                ? spent >= (catalogue == null ? 2 : spentWhenHurried + 2)
+                : spent >= 1 && (coming || draft != null)) {
             LOG.warn(
                     "{} has no known keys, so keys will be listed later than usual: {}",
                     Minutes.formatDay(day),
