@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>hushcount</groupId>
   <artifactId>hushcount-parent</artifactId>
-  <version>5.0.0</version>
+  <version>6.0.0</version>
   <packaging>pom</packaging>
   <description>Differentially private running counts over a live event stream</description>
 
@@ -23,6 +23,7 @@
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <project.build.outputTimestamp>2027-01-01T00:00:00Z</project.build.outputTimestamp>
+    <build.folder>target</build.folder>
     <junit.version>6.1.3</junit.version>
     <!-- -Werror stops at the first file; -Dwarnings=-Xdiags:compact lists the warnings of all. -->
     <warnings>-Werror</warnings>
@@ -124,6 +125,7 @@
   </dependencies>
 
   <build>
+    <directory>${project.basedir}/${build.folder}</directory>
     <finalName>${project.artifactId}</finalName>
     <pluginManagement>
       <plugins>

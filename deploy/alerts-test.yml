@@ -73,3 +73,37 @@ tests:
             exp_annotations:
               summary: The object store is over five minutes behind. After a power cut, releases would wait for it.
               remedy: Run 'hushcount status', which gives the store's answer.
+  # One source stops after 40 minutes, one goes on, and one uploads a single file.
+  - interval: 1m
+    input_series:
+      - series: hushcount_ingest_source_events_total{instance="a", source="de"}
+        values: 0+100x40 4000x200
+      - series: hushcount_ingest_source_events_total{instance="a", source="us"}
+        values: 0+100x240
+      - series: hushcount_ingest_source_events_total{instance="a", source="upload"}
+        values: 0x10 500x230
+    alert_rule_test:
+      - { eval_time: 50m, alertname: SourceSilent }
+      - eval_time: 230m
+        alertname: SourceSilent
+        exp_alerts:
+          - exp_labels: { severity: warning, source: de }
+            exp_annotations:
+              summary: de has sent nothing for 15 minutes.
+              remedy: Have it send its backlog before midnight UTC. If events are lost, run 'hushcount admin incident add'.
+  # Stragglers raise nothing, and a refused backlog does.
+  - interval: 1m
+    input_series:
+      - series: hushcount_ingest_events_total{instance="a", status="counted"}
+        values: 0+1000x30
+      - series: hushcount_ingest_events_total{instance="a", status="late"}
+        values: 0+5x20 3000+5x9
+    alert_rule_test:
+      - { eval_time: 20m, alertname: EventsRefusedAsLate }
+      - eval_time: 22m
+        alertname: EventsRefusedAsLate
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: Over 1% of events are refused as late, so the figures of their time lack them.
+              remedy: Find the source with 'hushcount admin verdicts', and mark the figures with 'hushcount admin incident add'.

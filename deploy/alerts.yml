@@ -97,6 +97,23 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is turning producers away."
           remedy: See 'hushcount status' for a full disk or memory. Otherwise add nodes.
+      - alert: EventsRefusedAsLate
+        expr: >-
+          sum(increase(hushcount_ingest_events_total{status="late"}[10m]))
+          > 0.01 * sum(increase(hushcount_ingest_events_total{status!="retry"}[10m]))
+        labels: { severity: warning }
+        annotations:
+          summary: Over 1% of events are refused as late, so the figures of their time lack them.
+          remedy: Find the source with 'hushcount admin verdicts', and mark the figures with 'hushcount admin incident add'.
+      # A source is expected to go on for a day after it has sent in four spans of five minutes, so a single upload raises nothing.
+      - alert: SourceSilent
+        expr: >-
+          count_over_time((sum by (source) (increase(hushcount_ingest_source_events_total[5m])) > 0)[1d:5m]) >= 4
+          unless sum by (source) (increase(hushcount_ingest_source_events_total[15m])) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.source }} has sent nothing for 15 minutes."
+          remedy: Have it send its backlog before midnight UTC. If events are lost, run 'hushcount admin incident add'.
       - alert: CapsDoNotFit
         expr: >-
           sum(increase(hushcount_ingest_events_total{status="capped"}[6h]))

@@ -1,6 +1,8 @@
 // Sends a few events with the Java client and prints their verdicts.
 //
 //   HUSHCOUNT_TOKEN=INGEST_TOKEN java -cp client/target/hushcount-client.jar examples/SendEvents.java URL [CA_FILE]
+//
+// In the release archive, the jar is lib/hushcount-client.jar.
 
 import hushcount.client.Event;
 import hushcount.client.HushcountClient;

@@ -4,7 +4,7 @@
   <parent>
     <groupId>hushcount</groupId>
     <artifactId>hushcount-parent</artifactId>
-    <version>5.0.0</version>
+    <version>6.0.0</version>
   </parent>
   <artifactId>hushcount-formats</artifactId>
   <description>Reads and writes NDJSON, CSV and Parquet</description>
@@ -28,6 +28,16 @@
           <artifactId>zstd-jni</artifactId>
         </exclusion>
       </exclusions>
+    </dependency>
+    <!-- Parquet's codecs in plain Java. Its library brings this version too. -->
+    <dependency>
+      <groupId>io.airlift</groupId>
+      <artifactId>aircompressor</artifactId>
+      <version>2.0.3</version>
+    </dependency>
+    <dependency>
+      <groupId>org.duckdb</groupId>
+      <artifactId>duckdb_jdbc</artifactId>
     </dependency>
     <dependency>
       <groupId>hushcount</groupId>

@@ -45,3 +45,17 @@ Tests that wait for no real clock now reserve one core. By the classes' times, p
 | `bin/test` on 2 cores that other work shared (496ae996) | 3,307 tests passed in 113 minutes, with 109 minutes of processor time |
 | `.ci/run` on 22 cores, of which other work left it 5 to 12 (c162256d) | 3,765 tests passed in 45 minutes |
 | `.ci/run` sized for 32 cores, of which it got 3 or 4 (496ae996) | Ended after 37 minutes. Its failures were time-outs, and the fault checker found only `RECOVERY` broken. |
+
+## For 6.0.0
+
+Four of twelve submissions had been lost to a failed run, and a run took 23 minutes and 26,000 CPU-seconds on 32 idle cores.
+
+| Change | Why | Its own gain |
+|---|---|---|
+| Namespaces for each job (`fixtures/run-job`) | A job that made a mount namespace kept other jobs' loop disks alive, and jobs shared ports and one lock. | Not timed. It removes two causes of chance failures. |
+| Reserving the cores that a job used | Three cores for every cluster filled 21.6 minutes by themselves. | See the runs below. |
+| The linters as one job, in a build folder of their own | The checked build took 145 s before any test began. | The build before the tests is unchecked. |
+| The nodes' cache in tests, and in `up`, `demo` and `replay` | Starting JVMs is most of a drill's work. | One run each, on a busy machine: `ExactCountsIT` 143 to 115 CPU-seconds, one browser file 69 to 60, `FixedSecretsIT` 24 to 24. Training takes 70. |
+| A deadline for each test | A hang cost 40 minutes and left no trace. | |
+
+The simulation's classes are not divided by seed: "a tenth of the seeds split" would then be judged on a part of them, and at 7 minutes they are not what ends a run.

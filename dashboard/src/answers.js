@@ -15,6 +15,7 @@ const MEANINGS = {
     "It leaves out events that the caps refused, or those of unlisted keys, so quote the interval's lower end.",
   noise: "Noise alone could give this figure.",
   delayed: "Many events arrived late and count in another period than their own, so a rise or fall may be the feed's.",
+  incomplete: "Events of this time were lost on their way, so the truth is higher by an unknown amount.",
 };
 
 /**
@@ -28,12 +29,14 @@ export function answerOf(row, column) {
   if (!count) return undefined;
   const figure = estimateOf(row, column) ?? count;
   const { value, low, high } = figure;
-  const unbounded = isSaturated(row, column) || isUnmeasured(row, column) || row?.listed_only;
+  const incomplete = column === "change" ? row?.change_incomplete : row?.incomplete;
+  const unbounded = incomplete || isSaturated(row, column) || isUnmeasured(row, column) || row?.listed_only;
   // The mark is about one key's total today. A longer period has its own interval to go by.
   const unconfirmed = row?.unconfirmed && column === "count";
   const reach = Math.max(high - value, value - low) / value;
   /** @type {[unknown, Quality][]} */
   const grades = [
+    [incomplete, "incomplete"],
     [column === "change" && row?.delayed, "delayed"],
     [unconfirmed || !standsClear(figure), "noise"],
     [unbounded, "at least"],
@@ -42,6 +45,8 @@ export function answerOf(row, column) {
   ];
   return {
     value,
+    low: unbounded ? Math.max(0, low) : low,
+    high: unbounded ? undefined : high,
     interval: unbounded ? `${formatNumber(Math.max(0, low))} or more` : `${formatNumber(low)} to ${formatNumber(high)}`,
     quality: grades.find(([fits]) => fits)?.[1] ?? "rough",
   };
@@ -71,4 +76,4 @@ export const qualityOf = ({ quality }) =>
  * Whether the figure says little by itself.
  * @param {Answer} answer
  */
-export const isDoubtful = ({ quality }) => quality === "noise" || quality === "delayed";
+export const isDoubtful = ({ quality }) => ["noise", "delayed", "incomplete"].includes(quality);

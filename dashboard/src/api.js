@@ -1,6 +1,8 @@
 import { credential } from "./session.js";
 
 const PATIENCE_MILLIS = 10_000;
+/** For figures. A large label's sum can take a busy node longer than the patience for its other answers. */
+const READ_MILLIS = 30_000;
 const MOST_TRIES = 10;
 const MOST_REMEMBERED = 40;
 const NO_ESTIMATES = { estimate: null, saturated: false, change_estimate: null, change_saturated: false };
@@ -37,12 +39,13 @@ let quietUntil = 0;
  * Waits out a 429 as its Retry-After asks, and asks again.
  * @param {string} url
  * @param {RequestInit} [init]
+ * @param {number} millis for each try
  */
-export async function request(url, init) {
+export async function request(url, init, millis = PATIENCE_MILLIS) {
   const headers = { Authorization: `Bearer ${encodeURI(await credential())}`, "Content-Type": "application/json" };
   for (let tries = 1; ; tries++) {
     if (performance.now() < quietUntil) await new Promise((wake) => setTimeout(wake, quietUntil - performance.now()));
-    const response = await fetch(url, { signal: AbortSignal.timeout(PATIENCE_MILLIS), ...init, headers }).catch(() => {
+    const response = await fetch(url, { signal: AbortSignal.timeout(millis), ...init, headers }).catch(() => {
       throw new Problem(0, NO_ANSWER);
     });
     if (response.ok) return response;
@@ -87,7 +90,7 @@ export const countsListeners = (row) => rowsOfListeners.has(row);
 export function read(url, body) {
   const post = body && { method: "POST", body: JSON.stringify(body) };
   const id = url + (post?.body ?? "");
-  const answer = remembered.get(id) ?? request(url, post).then(inItsUnit);
+  const answer = remembered.get(id) ?? request(url, post, READ_MILLIS).then(inItsUnit);
   remembered.delete(id);
   remembered.set(id, answer);
   answer.catch(() => remembered.delete(id));

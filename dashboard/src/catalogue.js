@@ -33,17 +33,28 @@ export const columnsFor = ({ field, columns }, view) =>
  * Narrows the page to a group. The empty name is that of the tracks that have none.
  * @param {string} column
  * @param {string | undefined} name none to widen the page again
+ * @param {string} [id] tells it from another of that name
  * @returns {Record<string, string>} changes to the address
  */
-export function narrowedTo(column, name) {
+export function narrowedTo(column, name, id = "") {
   const others = setting("without")
     .split(",")
     .filter((other) => other && other !== column);
-  return { [FILTER + column]: name ?? "", without: [...others, ...(name === "" ? [column] : [])].join(",") };
+  return {
+    [FILTER + column]: name ?? "",
+    [`${FILTER}${column}_id`]: id,
+    without: [...others, ...(name === "" ? [column] : [])].join(","),
+  };
 }
 
 /** @param {string[]} columns */
 export const groupsAmong = (columns) => GROUPS.filter((name) => columns.includes(name));
+
+/**
+ * A group's column, and that of its ids if the catalogue has any.
+ * @type {(group: string, columns: string[]) => string[]}
+ */
+export const withIds = (group, columns) => [group, `${group}_id`].filter((name) => columns.includes(name));
 
 /**
  * @param {Scene} scene

@@ -27,7 +27,9 @@ export function dayBefore(before, column, estimated) {
     ? `, without ${formatLength(missing)} that have no release`
     : before?.delayed
       ? ", when its feed was delayed"
-      : "";
+      : before?.change_incomplete
+        ? ", when events were lost"
+        : "";
   const afterCaps = !figure || (!estimated && (estimateOf(before, column) || isSaturated(before, column)));
   return {
     comparable: flaw ? undefined : figure,
@@ -38,12 +40,15 @@ export function dayBefore(before, column, estimated) {
 
 /**
  * Two days' running totals. The caps may refuse more on one of them, so estimates are compared where both have them.
- * There is no comparison with a saturated estimate, with a day that began late, or while either feed was behind.
+ * There is no comparison with a saturated estimate, with a day that began late, or while either feed was behind or lost events.
  * @param {Row | undefined} today
  * @param {Row | undefined} before
  */
 export function compareDays(today, before) {
-  if (before?.missing_minutes || [today, before].some((row) => row?.delayed || isSaturated(row, "count")))
+  if (
+    before?.missing_minutes ||
+    [today, before].some((row) => row?.delayed || row?.incomplete || isSaturated(row, "count"))
+  )
     return undefined;
   const [now, then] = [today, before].map((row) => estimateOf(row, "count"));
   if (now && then) {

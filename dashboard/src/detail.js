@@ -1,7 +1,7 @@
 import { choice } from "./address.js";
 import { answerOf, isDoubtful, qualityOf } from "./answers.js";
 import { ifAbsent, read, readRows, urlOf } from "./api.js";
-import { detailOf, groupsAmong } from "./catalogue.js";
+import { detailOf, groupsAmong, withIds } from "./catalogue.js";
 import { showChart } from "./chart.js";
 import { compareDays, dayBefore, dayUpTo } from "./comparison.js";
 import { byId, DIRECTION_CONTROLS, el, fill, say, showLinks } from "./dom.js";
@@ -9,7 +9,7 @@ import { estimateOf, figureOf, formatChange, formatNumber, isSaturated, standsCl
 import { isWhole, labelsOf, nameOfView, subjectOf } from "./keys.js";
 import { pointsOf } from "./points.js";
 import { countryOf } from "./places.js";
-import { linkToProfile } from "./profile.js";
+import { linkToProfile } from "./profile-address.js";
 import { valuesIn } from "./spelling.js";
 import { DAY, formatDay, formatLength, formatMinute, HOUR, midnightBefore } from "./time.js";
 
@@ -42,7 +42,7 @@ export const isHourly = (scene) => Boolean(kind.current(scene).value);
 export async function loadDetail(scene, key) {
   const { minute, view, hasDayBefore } = scene;
   const hourly = isHourly(scene);
-  if (!isWhole(key, view)) return { key, hourly, today: [], yesterday: [] };
+  if (!isWhole(key, view)) return { key, hourly, today: [], yesterday: [], records: [] };
   /** @param {number} last */
   const seriesUpTo = (last) => readRows(seriesUrl(scene, last, key));
   /** @type {(options: Record<string, string>) => Promise<Row | undefined>} */
@@ -54,7 +54,21 @@ export async function loadDetail(scene, key) {
     hasDayBefore ? lookUp(dayUpTo(minute - DAY)) : undefined,
     lookUp({ minute: formatMinute(minute), since: "1h" }),
   ]);
-  return { key, hourly, today, yesterday: yesterday ?? [], soFar, sameTime, lastHour };
+  const records = await recordsOf(scene, key, today.at(-1));
+  return { key, hourly, today, yesterday: yesterday ?? [], records, soFar, sameTime, lastHour };
+}
+
+/**
+ * A row joins its track's artists or albums with semicolons, which a name may have too. Only the node can take them apart.
+ * @param {Scene} scene
+ * @param {Key} key
+ * @param {Row | undefined} row
+ * @returns {Promise<Row[]>}
+ */
+async function recordsOf(scene, key, row) {
+  const names = groupsAmong(scene.columns).flatMap((group) => withIds(group, scene.columns));
+  if (!names.some((column) => detailOf(scene, row, column).includes("; "))) return row ? [row] : [];
+  return readRows(urlOf("counts"), { minute: row?.minute, keys: [Object.fromEntries(key)], group_by: names });
 }
 
 /** @typedef {Awaited<ReturnType<typeof loadDetail>>} Detail */
@@ -80,7 +94,7 @@ export function showDetail(scene, detail, largestRows) {
   const [subject, ...others] = labelsOf(detail.key, detailOf(scene, newest, "title"));
   const worldwide = nameOfView(scene.view, scene.privacy) === "Worldwide";
   fill(byId("key-name"), subject, ...others, worldwide && el("span", {}, "Worldwide"));
-  showProfileLinks(scene, detail.key, newest);
+  showProfileLinks(scene, detail, newest);
   say("exact-key", [...detail.key].map(([field, value]) => `${field} = ${quoted(value)}`).join(", "));
   say("caveat", caveatsFor(scene, detail, largestRows).filter(Boolean).join(" "));
   fill(byId("figures"), ...tiles(scene, detail));
@@ -95,28 +109,30 @@ export function showDetail(scene, detail, largestRows) {
 /**
  * The key's artists, album and label, and the track itself, each leading to its page.
  * @param {Scene} scene
- * @param {Key} key
+ * @param {Detail} detail
  * @param {Row | undefined} row
  */
-function showProfileLinks(scene, key, row) {
+function showProfileLinks(scene, { key, records }, row) {
   const subject = subjectOf(scene.view);
   const released = detailOf(scene, row, "released");
   const groups = groupsAmong(scene.columns).flatMap((page) =>
-    (page === "artist" ? detailOf(scene, row, page).split("; ") : [detailOf(scene, row, page)])
-      .filter(Boolean)
-      .map((name) => ({ page, name, label: name, narrowed: [] })),
+    [...new Map(records.map((record) => [detailOf(scene, record, `${page}_id`) || record[page], record])).values()]
+      .map((record) => ({ name: detailOf(scene, record, page), id: detailOf(scene, record, `${page}_id`) }))
+      .filter(({ name }) => name)
+      .map(({ name, id }) => ({ page, name, id, label: name, narrowed: [] })),
   );
   const own = {
     page: subject,
     name: String(key.get(subject)),
+    id: "",
     narrowed: [...key].slice(1),
     label: `${released && `Released ${released} · `}Over several days →`,
   };
   showLinks(
     byId("key-details"),
-    [...groups, own].map(({ page, name, label, narrowed }) => ({
-      id: `${page} ${name}`,
-      target: () => linkToProfile(page, name, narrowed),
+    [...groups, own].map(({ page, name, id, label, narrowed }) => ({
+      id: `${page} ${name} ${id}`,
+      target: () => linkToProfile(page, { name, id }, narrowed),
       current: false,
       content: [el("bdi", { title: `The page of this ${page}` }, label)],
     })),

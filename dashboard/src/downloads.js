@@ -69,7 +69,7 @@ export function showDownloads(scene, charted) {
  * @param {string[]} parts
  * @param {string} time
  */
-function fileName(parts, time) {
+export function fileName(parts, time) {
   const words = parts.flatMap(
     (part) =>
       [...part]
@@ -130,6 +130,13 @@ async function fetchWhole(url, question) {
   }
 }
 
+/** @type {(content: Blob, name: string) => void} */
+export function saveFile(content, name) {
+  const href = URL.createObjectURL(content);
+  el("a", { href, download: name }).click();
+  setTimeout(() => URL.revokeObjectURL(href), SAVING_MILLIS);
+}
+
 /**
  * A link cannot carry the token, so the file is fetched first. One that breaks off is never saved.
  * @param {HTMLButtonElement} button
@@ -142,9 +149,7 @@ async function save(button, url, name, bodyOf) {
   button.ariaBusy = "true";
   byId("download-problem").textContent = "";
   try {
-    const href = URL.createObjectURL(await fetchWhole(url, await bodyOf?.()));
-    el("a", { href, download: name }).click();
-    setTimeout(() => URL.revokeObjectURL(href), SAVING_MILLIS);
+    saveFile(await fetchWhole(url, await bodyOf?.()), name);
   } catch (error) {
     byId("download-problem").textContent = `Nothing was saved. ${/** @type {Error} */ (error).message}`;
     /** @type {HTMLDetailsElement} */ (byId("downloads")).open = true;

@@ -3,7 +3,7 @@ import { el } from "./dom.js";
 import { isPlaceField, nameOfValue } from "./places.js";
 
 const COLUMNS =
-  /^(key_)*(count|change|(change_)?(stddev|low|high|estimate(_low|_high)?|refused_percent|saturated)|change_since|missing_minutes|movement(_low|_high)?|moved|(period|earlier)_events|earlier_minute|keys|minute|listed|delayed(_as_of)?|unconfirmed|counted_until|(earlier_)?watched_minutes)$/;
+  /^(key_)*(count|change|(change_)?(stddev|low|high|estimate(_low|_high)?|refused_percent|saturated|incomplete)|change_since|missing_minutes|movement(_low|_high)?|moved|(period|earlier)_events|earlier_minute|keys|minute|listed|delayed(_as_of)?|unconfirmed|counted_until|(earlier_)?watched_minutes)$/;
 
 /**
  * The pages draw every minute of a day, which hourly and daily rollups and the watch list do not have.

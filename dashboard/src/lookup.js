@@ -12,6 +12,8 @@ const MOST_CHOICES = 20;
 let newestLookUp = 0;
 /** The address that the note under the form is about. */
 let noteAddress = "";
+/** The address whose refusal the note has told of. A new release leaves a later note as it is. */
+let refusedAddress = "";
 
 export function watchLookUp() {
   addEventListener("hashchange", () => {
@@ -83,9 +85,15 @@ export function choicesOf(scene, candidates, linkOf) {
 /**
  * @param {Scene} scene
  * @param {Row[]} largestRows
+ * @param {string} refusal of the chosen key, if any
  */
-export function showLookUp(scene, largestRows) {
+export function showLookUp(scene, largestRows, refusal) {
   const { view, search, filters } = scene;
+  if (refusal && refusedAddress !== scene.address) {
+    /** @type {HTMLDetailsElement} */ (byId("look-up")).open = true;
+    fill(byId("look-up-note"), refusal);
+  }
+  refusedAddress = refusal && scene.address;
   const titles = new Map(largestRows.map((row) => [valueOf(row, subjectOf(view)), detailOf(scene, row, "title")]));
   byId("look-up-form").onsubmit = (event) => {
     event.preventDefault();

@@ -9,14 +9,17 @@ import { aim, byId, el, fill, say } from "./dom.js";
 import { showDownloads, watchDownloads } from "./downloads.js";
 import { checkFreshness, isLive, latestMinute, showFreshness } from "./freshness.js";
 import { showLookUp, watchLookUp } from "./lookup.js";
-import { kindOfProfile, loadProfile, NO_PROFILE } from "./profile.js";
-import { showProfile, watchProfile } from "./profile-view.js";
+import { showNamesFound } from "./names.js";
+import { kindOfProfile, loadProfile, meaningsOf } from "./profile.js";
+import { ownSubject, withoutProfile } from "./profile-address.js";
+import { showNamesakes, showProfile, watchProfile } from "./profile-view.js";
 import { keyToChart, loadRanking, showRanking } from "./ranking.js";
 import { loadScene, minuteToShow } from "./scene.js";
 import { refuseToken, token, watchSession } from "./session.js";
 import { watchTheme } from "./theme.js";
 import { loadLargestRows, showDay, showToolbar, watchToolbar } from "./toolbar.js";
 import { repaintTrends } from "./trends.js";
+import { loadWatchList, showWatchList } from "./watch.js";
 
 const POLL_MILLIS = 1000;
 
@@ -34,7 +37,7 @@ async function answer(question, isWanted) {
   const kind = kindOfProfile(scene);
   if (!kind && setting("page", question.address)) {
     // A profile's minute is not that of the ranking's day.
-    if (isWanted()) location.replace(linkTo(NO_PROFILE));
+    if (isWanted()) location.replace(linkTo(withoutProfile()));
     return;
   }
   const [show, largestRows, spent] = await Promise.all([
@@ -56,19 +59,30 @@ async function answer(question, isWanted) {
 
 /** @type {(scene: Scene, kind: string) => Drawing} */
 async function loadProfilePage(scene, kind) {
+  const meanings = await meaningsOf(scene, kind, ownSubject(scene.address));
+  if (meanings.length > 1) return () => showNamesakes(meanings);
   const profile = await loadProfile(scene, kind);
   return (largestRows) => showProfile(profile, largestRows);
 }
 
 /** @type {(scene: Scene) => Drawing} */
 async function loadRankingPage(scene) {
-  const entries = await loadRanking(scene);
-  const charted = await keyToChart(scene, entries);
+  const [entries, watches] = await Promise.all([loadRanking(scene), loadWatchList(scene)]);
+  let charted = await keyToChart(scene, entries);
+  let refusal = "";
+  /** @param {unknown} error */
+  const ifOutOfScope = (error) => {
+    if (!(scene.chosen && error instanceof Problem && error.status === 404)) throw error;
+    [charted, refusal] = [undefined, error.message];
+    return undefined;
+  };
   const [detail, breakdowns] = charted
-    ? await Promise.all([loadDetail(scene, charted), loadBreakdowns(scene, charted)])
+    ? await Promise.all([loadDetail(scene, charted).catch(ifOutOfScope), loadBreakdowns(scene, charted)])
     : [];
   return (largestRows) => {
-    showLookUp(scene, largestRows);
+    showLookUp(scene, largestRows, refusal);
+    showNamesFound(scene);
+    showWatchList(scene, watches);
     showRanking(scene, entries, charted);
     showDetail(scene, detail, largestRows);
     showBreakdowns(scene, breakdowns ?? [], charted);
@@ -116,7 +130,7 @@ function report(error) {
     hideCounts();
     if (!byId("problem").textContent.startsWith(message)) {
       const back = aim(el("a", {}, "Back to the latest counts"), () =>
-        linkTo({ day: "", search: "", zone: "", ...NO_PROFILE }, new Map()),
+        linkTo({ day: "", search: "", zone: "", ...withoutProfile() }, new Map()),
       );
       back.addEventListener("click", () => byId("search").focus());
       fill(byId("problem"), `${message} `, back);

@@ -9,14 +9,15 @@ import { DAY, formatClock, HOUR, parseMinute } from "./time.js";
  * clear of zero have no estimate.
  * @param {Row[]} rows
  * @param {"count" | "change"} column
+ * @param {number} share of the rows that must have an estimate
  */
-export function areMostlyEstimated(rows, column) {
+export function areMostlyEstimated(rows, column, share = 0.5) {
   const clear = rows.filter((row) => {
     const count = figureOf(row, column);
     return count && standsClear(count);
   });
   const judged = clear.length > 0 ? clear : rows;
-  return 2 * judged.filter((row) => estimateOf(row, column)).length >= Math.max(1, judged.length);
+  return judged.filter((row) => estimateOf(row, column)).length >= share * Math.max(1, judged.length);
 }
 
 /**

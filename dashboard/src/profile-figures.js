@@ -4,7 +4,8 @@ import { answerOf } from "./answers.js";
 import { ifAbsent, Problem, readRows, refusalOf, urlOf } from "./api.js";
 import { viewsOf } from "./keys.js";
 import { viewWith } from "./sources.js";
-import { DAY, formatDay, formatMinute, isDay, parseMinute, zoneWithMidnightAt } from "./time.js";
+import { DAY, formatDay, formatMinute, isDay, localDay, parseMinute, zoneWithMidnightAt } from "./time.js";
+import { loadFirstPlays } from "./watch.js";
 
 const USUAL_DAYS = 7;
 /** A release's page starts at the release for so long. */
@@ -12,6 +13,7 @@ const NEW_FOR_DAYS = 56;
 const MOST_DAYS_BY_HOUR = 3;
 
 /** @typedef {import("./profile.js").Topic} Topic */
+/** @typedef {import("./profile.js").Subject} Subject */
 /** @typedef {import("./sources.js").Source} Source */
 
 /** @type {(day: string, days: number) => string} */
@@ -25,7 +27,7 @@ const daysFrom = (from, to) => (parseMinute(to) - parseMinute(from)) / DAY + 1;
  * @param {Source} source
  */
 export function daysOf({ scene: { address }, zone, subjects }, { minute }) {
-  const today = new Date(formatMinute(minute)).toLocaleDateString("sv", { timeZone: zone });
+  const today = localDay(minute, zone);
   const last = setting("to", address) || setting("day", address) || today;
   const to = isDay(last) && last > today ? today : last;
   const released = subjects[0]?.released;
@@ -39,17 +41,21 @@ export function daysOf({ scene: { address }, zone, subjects }, { minute }) {
  * @param {Source} source
  */
 export async function loadFigures(topic, source) {
-  const { scene, kind, zone, narrowed, subjects } = topic;
+  const { scene, zone, narrowed, subjects } = topic;
   const { minute, view, type } = source;
   const { from, to, today } = daysOf(topic, source);
-  if (!isDay(from) || !isDay(to) || from > to)
-    throw new Problem(400, `The first day must be a date that is not after the last, ${to}.`);
+  if (!isDay(to)) throw new Problem(400, `The last day, ${to}, is no date.`);
+  if (!isDay(from)) throw new Problem(400, `The first day, ${from}, is no date.`);
+  if (from > today) throw new Problem(400, `There is no count of ${from} yet.`);
+  if (from > to) throw new Problem(400, `The first day must be a date that is not after the last, ${to}.`);
+  const [own] = /** @type {[Subject]} */ (subjects);
+  const ongoing = to === today && view.publish !== "daily";
   const days = daysFrom(from, to);
   const canAlign = subjects.length > 1 && subjects.every((one) => one.start <= minute);
   const aligned = canAlign && setting("align", scene.address) === "release";
   const given = { ...narrowed, ...(type && { type }) };
-  /** @type {(name: string | undefined, groupBy?: string[]) => object} */
-  const sumOf = (name, groupBy = []) => ({ keys: [{ [kind]: name, ...given }], group_by: groupBy });
+  /** @type {(subject: Subject, groupBy?: string[]) => object} */
+  const sumOf = ({ key }, groupBy = []) => ({ keys: [{ ...key, ...given }], group_by: groupBy });
 
   /**
    * @param {string} first
@@ -70,40 +76,51 @@ export async function loadFigures(topic, source) {
   });
   // Aligned totals stand side by side, so each covers only as long as the newest has been out.
   const sharedMinutes = Math.min(days * DAY, ...subjects.map(({ start }) => minute + 1 - start));
-  /** @param {number} start */
-  const spanOfTotal = (start) =>
-    aligned ? { minute: formatMinute(start + sharedMinutes - 1), since: `${sharedMinutes}m`, zone } : daysAt(from);
-  // A young cluster has fewer days than were asked for.
-  const covered = aligned
-    ? undefined
-    : await readRows(urlOf("counts"), { ...daysAt(from), ...sumOf(subjects[0]?.name) }).catch(ifAbsent);
-  const hourly = view.publish !== "daily" && days - (covered?.[0]?.missing_minutes ?? 0) / DAY <= MOST_DAYS_BY_HOUR;
-  const courses = await Promise.all(
-    subjects.map(async (one) => {
-      const first = (aligned && one.released) || from;
-      const span =
-        aligned && one.releasedAt ? seriesSince(one.releasedAt) : { from: first, to: daysAt(first).minute, zone };
-      const [total] = await readRows(urlOf("counts"), { ...spanOfTotal(one.start), ...sumOf(one.name) }).catch(
-        ifUnpublished,
-      );
-      const periods = await loadPeriods({ ...span, per: hourly ? "1h" : "1d", ...sumOf(one.name) }, total).catch(
-        ifUnpublished,
-      );
-      return { ...one, from: first, total, periods };
-    }),
-  );
+  /**
+   * Whether a total runs from the release until now. Only counts by the minute can start at any time of day.
+   * @param {Subject} subject
+   */
+  const isSinceRelease = ({ released, releasedAt, start }) =>
+    ongoing && from === released && start <= minute && (!releasedAt || (view.publish ?? "minutely") === "minutely");
+  /** @param {Subject} subject */
+  const spanOfTotal = (subject) =>
+    aligned
+      ? { minute: formatMinute(subject.start + sharedMinutes - 1), since: `${sharedMinutes}m`, zone }
+      : { ...daysAt(from), ...(isSinceRelease(subject) && { since: `${minute + 1 - subject.start}m` }) };
 
   const qualifiers = [...new Set(viewsOf(scene.privacy).flatMap(({ key }) => key.slice(1)))];
-  const breakdowns = await Promise.all(
-    qualifiers.flatMap((field) => {
-      const isOpen = !scene.columns.includes(field) && !(field in given);
-      const parts = isOpen && viewWith(scene, type ? [field, "type"] : [field]);
-      const question = { ...spanOfTotal(subjects[0]?.start ?? minute), ...sumOf(subjects[0]?.name, [field]) };
-      return parts ? loadBreakdown(field, question) : [];
-    }),
-  );
-  const ongoing = to === today && view.publish !== "daily";
-  return { source, to, ongoing, hourly, canAlign, aligned, sharedMinutes, subjects: courses, breakdowns };
+  const loadingBreakdowns = qualifiers.flatMap((field) => {
+    const isOpen = !scene.columns.includes(field) && !(field in given);
+    const parts = isOpen && viewWith(scene, type ? [field, "type"] : [field]);
+    return parts ? loadBreakdown(field, { ...spanOfTotal(own), ...sumOf(own, [field]) }) : [];
+  });
+  async function loadCourses() {
+    // A young cluster has fewer days than were asked for.
+    const covered = aligned
+      ? undefined
+      : await readRows(urlOf("counts"), { ...daysAt(from), ...sumOf(own) }).catch(ifAbsent);
+    const hourly = view.publish !== "daily" && days - (covered?.[0]?.missing_minutes ?? 0) / DAY <= MOST_DAYS_BY_HOUR;
+    return { hourly, subjects: await Promise.all(subjects.map((one) => loadCourse(one, hourly))) };
+  }
+  /**
+   * @param {Subject} one
+   * @param {boolean} hourly
+   */
+  async function loadCourse(one, hourly) {
+    const first = (aligned && one.released) || from;
+    const span =
+      aligned && one.releasedAt ? seriesSince(one.releasedAt) : { from: first, to: daysAt(first).minute, zone };
+    const [[total], firstPlays] = await Promise.all([
+      readRows(urlOf("counts"), { ...spanOfTotal(one), ...sumOf(one) }).catch(ifUnpublished),
+      one === own ? loadFirstPlays(scene, one.key, one.releasedAt) : undefined,
+    ]);
+    const question = { ...span, per: hourly ? "1h" : "1d", ...sumOf(one) };
+    const periods = await loadPeriods(question, total).catch(ifUnpublished);
+    const lastMinute = aligned ? spanOfTotal(one).minute : periods.at(-1)?.minute;
+    return { ...one, from: first, sinceRelease: isSinceRelease(one), lastMinute, total, periods, firstPlays };
+  }
+  const [courses, breakdowns] = await Promise.all([loadCourses(), Promise.all(loadingBreakdowns)]);
+  return { source, to, ongoing, canAlign, aligned, sharedMinutes, ...courses, breakdowns };
 }
 
 /** @typedef {Awaited<ReturnType<typeof loadFigures>>} Figures */

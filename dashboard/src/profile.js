@@ -1,20 +1,23 @@
 // The page of a track, album, artist or label: its events over any days, by region and by type, and beside others.
-import { FILTER, linkTo, setting } from "./address.js";
+import { setting } from "./address.js";
 import { Problem, readRows, refusalOf, urlOf } from "./api.js";
 import { groupsAmong } from "./catalogue.js";
 import { subjectOf } from "./keys.js";
+import { creditsOf, namesakesOf } from "./names.js";
+import { comparedSubjects, lineOf, ownSubject } from "./profile-address.js";
 import { daysOf, loadFigures } from "./profile-figures.js";
 import { inZone, sourcesOf } from "./sources.js";
-import { formatMinute, parseMinute, startOfDay } from "./time.js";
+import { formatMinute, localDay, parseMinute, startOfDay } from "./time.js";
 
-export const MOST_COMPARED = 4;
-/** These changes to the address leave a profile. */
-export const NO_PROFILE = { page: "", name: "", with: "", from: "", to: "", align: "", source: "" };
+/** @typedef {import("./profile-address.js").Named} Named */
 
 /**
  * @typedef {object} Subject
  * @property {string} name
+ * @property {string | null} id only where another has its name
+ * @property {Record<string, string>} key what a look-up names it by
  * @property {string} title
+ * @property {string} credits its artists and labels
  * @property {boolean} unknown whether it is a track that the catalogue lacks and that is not listed
  * @property {string | undefined} released its date, if the catalogue has a full one
  * @property {number | undefined} releasedAt its minute, if the catalogue has a time
@@ -42,7 +45,7 @@ function releaseOf(rows, timeZone) {
     .sort((one, other) => other.tracks - one.tracks || one.text.localeCompare(other.text))
     .map(({ text }) => text);
   return released?.includes("T")
-    ? { released: new Date(released).toLocaleDateString("sv", { timeZone }), releasedAt: parseMinute(released) }
+    ? { released: localDay(parseMinute(released), timeZone), releasedAt: parseMinute(released) }
     : { released, releasedAt: undefined };
 }
 
@@ -55,59 +58,71 @@ export const kindOfProfile = ({ address, view, columns }) =>
     (kind) => kind === setting("page", address) && setting("name", address),
   );
 
-/**
- * @param {string} kind
- * @param {string} name
- * @param {[string, string][]} narrowed fields and their values, beside those of the filters
- */
-export const linkToProfile = (kind, name, narrowed) =>
-  linkTo({
-    ...NO_PROFILE,
-    page: kind,
-    name,
-    ...Object.fromEntries(narrowed.map(([field, value]) => [FILTER + field, value])),
-  });
-
-/**
- * The names that are compared with the page's own. They are one to a line, since any other sign may be part of a name.
- * @param {string} [address]
- */
-export const comparedNames = (address) => setting("with", address).split("\n").filter(Boolean).slice(0, MOST_COMPARED);
-
 /** @type {(kind: string, name: string) => string} */
-export const notFound = (kind, name) =>
-  `There is no ${kind} "${name}" among those that you can see. Names must match exactly.`;
+export const notFound = (kind, name) => `There is no ${kind} "${name}" among those that you can see.`;
+
+/** @param {string} name */
+export const readsAsNoise = (name) =>
+  `"${name}" is neither listed today nor in the catalogue. A misspelt id, or a title in its place, reads as noise.`;
 
 /**
- * Such a label exists, and its own rollup may have its figures.
- * @param {unknown} error
- * @returns {Row[]}
+ * An artist, album or label. A link without an id may mean several, whose figures must not be added up.
+ * @param {Scene} scene
+ * @param {string} kind
+ * @param {Named} named
  */
-function ifTooManyTracks(error) {
-  if (error instanceof Problem && error.status === 413) return [];
-  throw error;
-}
+export const meaningsOf = async (scene, kind, named) =>
+  kind === subjectOf(scene.view) ? [] : namesakesOf(scene, kind, named);
 
 /**
  * @param {Omit<Topic, "subjects">} topic
- * @param {string} name
+ * @param {Named} named
  * @param {boolean} hasTracks whether a key counts its tracks, whose rows have what the catalogue says
- * @returns {Promise<Subject[]>} none if the node knows no such name
+ * @returns {Promise<Subject[]>} none unless the node knows exactly one by that name
  */
-async function describe({ scene: { minute, view, columns }, kind, zone, narrowed }, name, hasTracks) {
+async function describe({ scene, kind, zone, narrowed }, named, hasTracks) {
+  const { minute, view, columns } = scene;
+  const { name } = named;
   const isTrack = kind === subjectOf(view);
-  const byDate = !isTrack && { group_by: columns.filter((column) => column === "released") };
-  // The node knows the zones, and refuses one that does not exist.
-  const question = { minute: formatMinute(minute), zone, keys: [{ [kind]: name, ...narrowed }], ...byDate };
+  const [found, ...others] = await meaningsOf(scene, kind, named);
+  // Without tracks, a rollup may still have the days of a name that has left the catalogue.
+  if (others.length > 0 || (!found && !isTrack && hasTracks)) return [];
+  const id = found?.id ?? null;
+  const key = { [kind]: name, ...(id && { [`${kind}_id`]: id }) };
+  const byDate = !isTrack && { group_by: ["released"] };
+  const question = { minute: formatMinute(minute), keys: [{ ...key, ...narrowed }], ...byDate };
+  const isDated = isTrack || (kind === "album" && columns.includes("released"));
   try {
-    const rows = hasTracks ? await readRows(urlOf("counts"), question).catch(ifTooManyTracks) : [];
-    const release = releaseOf(isTrack || kind === "album" ? rows : [], zone);
+    const rows = hasTracks && isDated ? await readRows(urlOf("counts"), question) : [];
+    const release = releaseOf(rows, zone);
     const unknown = isTrack && rows.some((row) => !row.listed && columns.every((column) => !row[column]));
     const start = release.releasedAt ?? (release.released ? startOfDay(release.released, zone) : Infinity);
-    return [{ name, title: String((isTrack && rows[0]?.title) || name), unknown, start, ...release }];
+    const title = String((isTrack && rows[0]?.title) || name);
+    const credits = found ? creditsOf(found) : String((columns.includes("artist") && rows[0]?.artist) || "");
+    return [{ name, id, key, title, credits, unknown, start, ...release }];
   } catch (error) {
     if (error instanceof Problem && error.status === 404) return [];
     throw error;
+  }
+}
+
+/**
+ * Those with one title get their credits beside it or, if those are alike too, their ids.
+ * @param {Subject[]} subjects
+ */
+const toldApart = (subjects) =>
+  subjects.map((one) => {
+    const alike = subjects.filter((other) => other !== one && other.title === one.title);
+    const credits = alike.every((other) => other.credits !== one.credits) && one.credits;
+    return alike.length > 0 ? { ...one, title: `${one.title} (${credits || (one.id ?? one.name)})` } : one;
+  });
+
+/** @param {string} zone */
+function requireZone(zone) {
+  try {
+    localDay(0, zone);
+  } catch {
+    throw new Problem(400, `There is no time zone ${zone}.`);
   }
 }
 
@@ -132,18 +147,25 @@ export async function loadProfile(scene, kind) {
   const { all: sources, tracks, wanted } = sourcesOf(scene, kind, Object.keys(narrowed));
   if (!wanted) return undefined;
   const about = { scene, kind, narrowed, zone: setting("zone", address) || "UTC" };
-  const own = setting("name", address);
-  const names = [...new Set([own, ...comparedNames(address)])];
-  const subjects = (await Promise.all(names.map((name) => describe(about, name, Boolean(tracks))))).flat();
-  const absent = names.filter((name) => !subjects.some((one) => one.name === name));
-  if (absent.includes(own)) throw new Problem(404, notFound(kind, own));
+  requireZone(about.zone);
+  const own = ownSubject(address);
+  const asked = [own, ...comparedSubjects(address)];
+  const described = await Promise.all(asked.map((named) => describe(about, named, Boolean(tracks))));
+  if (!described[0]?.length) throw new Problem(404, notFound(kind, own.name));
+  const absent = asked.filter((_, place) => !described[place]?.length).map(({ name }) => name);
+  const subjects = toldApart([...new Map(described.flat().map((one) => [lineOf(one), one])).values()]);
 
   const topic = { ...about, subjects };
-  const first = await attempt(topic, inZone(wanted, topic));
+  const source = inZone(wanted, topic);
+  const first = await attempt(topic, source);
   const standIn = wanted !== tracks && typeof first.figures?.subjects[0]?.total?.change !== "number" && tracks;
   const read = standIn ? await attempt(topic, standIn) : first;
-  const rollupRefusal = standIn ? first.refusal || "It has no count of these days that you can see." : "";
-  return { ...topic, ...read, ...daysOf(topic, read.source), sources, absent, rollupRefusal };
+  const rollupRefusal =
+    source !== wanted
+      ? `That is published ${wanted.view.publish} by UTC, so it has no days of this zone.`
+      : standIn && (first.refusal || "It has no count of these days that you can see.");
+  const localToday = localDay(scene.minute, about.zone);
+  return { ...topic, ...read, ...daysOf(topic, read.source), localToday, sources, absent, rollupRefusal };
 }
 
 /** @typedef {NonNullable<Awaited<ReturnType<typeof loadProfile>>>} Profile */

@@ -1,11 +1,12 @@
 import { choice, linkTo } from "./address.js";
 import { answerOf, isDoubtful, qualityOf } from "./answers.js";
 import { ifAbsent, readRows, urlOf } from "./api.js";
-import { detailOf, detailsOf, narrowedTo, showGroups } from "./catalogue.js";
+import { detailOf, detailsOf, narrowedTo, showGroups, withIds } from "./catalogue.js";
 import { compareDays, dayUpTo } from "./comparison.js";
 import { aim, bar, byId, el, fill, keep, say, showLinks } from "./dom.js";
 import { formatChange, formatNumber } from "./figures.js";
 import { idOfKey, isWhole, keyOf, labelsOf, whatIsCounted } from "./keys.js";
+import { creditsOf, namesakesOf } from "./names.js";
 import { listing, narrowing } from "./scene.js";
 import { DAY, formatDay, formatLength, HOUR } from "./time.js";
 
@@ -25,7 +26,7 @@ const period = choice("over", "windows", [
 
 /**
  * Where look-ups are for listed keys only, a riser has no figure if a key of it was unlisted for part of the period.
- * @typedef {{key: Key, row: Row, answer: Answer | undefined, comparison: ReturnType<typeof compareDays>}} Entry
+ * @typedef {{key: Key, row: Row, credits: string, answer: Answer | undefined, comparison: ReturnType<typeof compareDays>}} Entry
  */
 
 /** @param {Scene} scene */
@@ -49,7 +50,7 @@ export function rankingUrl(scene, rows, more) {
   const options = {
     ...listing(scene, rows),
     ...narrowing(scene),
-    ...(scene.group && { group_by: scene.group }),
+    ...(scene.group && { group_by: withIds(scene.group, scene.columns).join(",") }),
     ...more,
   };
   return isRising(scene)
@@ -70,12 +71,30 @@ export async function loadRanking(scene) {
   const upTo = async (last) =>
     isCompared(scene) ? await readRows(urlOf("counts"), { ...dayUpTo(last), keys }).catch(ifAbsent) : undefined;
   const [today, dayBefore] = await Promise.all([upTo(minute), upTo(minute - DAY)]);
+  const credits = await Promise.all(rows.map((row) => creditsAmong(scene, rows, row)));
   return rows.map((row, place) => ({
-    key: group ? new Map([[group, String(row[group] ?? "")]]) : keyOf(row, view),
+    key: group
+      ? new Map(withIds(group, scene.columns).map((name) => [name, String(row[name] ?? "")]))
+      : keyOf(row, view),
     row,
+    credits: credits[place] ?? "",
     answer: answerOf(row, rising ? "change" : "count"),
     comparison: compareDays(today?.[place], dayBefore?.[place]),
   }));
+}
+
+/**
+ * Whose a group is, if another row has its name.
+ * @param {Scene} scene
+ * @param {Row[]} rows
+ * @param {Row} row
+ */
+async function creditsAmong(scene, rows, row) {
+  const { group } = scene;
+  if (!group || !row[group] || rows.every((other) => other === row || other[group] !== row[group])) return "";
+  const id = String(row[`${group}_id`]);
+  const [found] = await namesakesOf(scene, group, { name: String(row[group]), id });
+  return (found && creditsOf(found)) || id;
 }
 
 /**
@@ -125,7 +144,10 @@ export function showRanking(scene, entries, charted) {
       id: idOfKey(entry.key),
       target: () =>
         scene.group
-          ? linkTo({ by: "", ...narrowedTo(scene.group, entry.key.get(scene.group)) }, new Map())
+          ? linkTo(
+              { by: "", ...narrowedTo(scene.group, entry.key.get(scene.group), entry.key.get(`${scene.group}_id`)) },
+              new Map(),
+            )
           : linkTo({}, entry.key),
       current: charted !== undefined && idOfKey(entry.key) === idOfKey(charted),
       content: [...describe(scene, entry, rising), bar((entry.answer?.value ?? 0) / largest)],
@@ -163,7 +185,7 @@ function showNewDay({ minute, hasDayBefore }, entries) {
  * @param {Entry} entry
  * @param {boolean} rising
  */
-function describe(scene, { key, row, answer, comparison }, rising) {
+function describe(scene, { key, row, credits, answer, comparison }, rising) {
   const { group } = scene;
   const [subject, ...others] = labelsOf(key, group ? (row[group] ? "" : `No ${group}`) : detailOf(scene, row, "title"));
   const clear = !answer || !isDoubtful(answer);
@@ -171,13 +193,18 @@ function describe(scene, { key, row, answer, comparison }, rising) {
   const absence = !total ? "Not listed today" : group ? "Partly unlisted" : "Newly listed";
   const amount = answer ? (rising ? formatChange : formatNumber)(answer.value) : absence;
   return [
-    el("span", { className: "subject" }, subject, ...(group ? [] : detailsOf(scene, row, ["artist"]))),
+    el(
+      "span",
+      { className: "subject" },
+      subject,
+      ...(group ? [credits !== "" && el("bdi", {}, credits)] : detailsOf(scene, row, ["artist"])),
+    ),
     el("span", { className: clear ? "amount" : "amount muted" }, amount),
     el(
       "span",
       { className: "about" },
       group && el("span", {}, `${formatNumber(Number(row.keys))} listed`),
-      ...others,
+      ...(group ? [] : others),
       comparison && el("span", { className: comparison.trend }, comparison.text),
       rising && clear && total && el("span", {}, `${formatNumber(total.value)} in the day`),
     ),

@@ -1,6 +1,6 @@
 import { CHOSEN, FILTER, setting, valuesOf } from "./address.js";
 import { ifAbsent, Problem, read, urlOf } from "./api.js";
-import { columnsFor, groupsAmong } from "./catalogue.js";
+import { columnsFor, groupsAmong, withIds } from "./catalogue.js";
 import { haveSameFields, idOfView, subjectOf, viewsOf } from "./keys.js";
 import { DAY, formatDay, formatMinute, isDay, parseMinute } from "./time.js";
 
@@ -45,7 +45,11 @@ export async function loadScene(question) {
   const view = viewsOf(privacy).find((each) => idOfView(each) === setting("view", address)) ?? privacy;
   const columns = columnsFor(catalogue, view);
   const groups = groupsAmong(columns);
-  const filters = valuesOf(FILTER, [...view.key.slice(1), ...groups], address);
+  const filters = valuesOf(
+    FILTER,
+    [...view.key.slice(1), ...groups.flatMap((name) => withIds(name, columns))],
+    address,
+  );
   const chosen = valuesOf(CHOSEN, view.key, address);
   return {
     ...question,

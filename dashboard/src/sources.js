@@ -33,14 +33,16 @@ export function viewWith({ privacy, view, filters }, more) {
  * @param {string[]} narrowed the fields that the page is narrowed by
  * @returns {Source[]}
  */
-const rollupsOf = ({ privacy, minute }, kind, narrowed) =>
+const rollupsOf = ({ privacy, minute, catalogue }, kind, narrowed) =>
   privacy.rollups.flatMap((view) => {
     const { key, types, publish = "minutely" } = view;
     const fields = key
       .filter((field) => !(types && field === "type"))
       .map((one) => (one === `${kind}_id` ? kind : one));
     const fits = haveSameFields({ key: [...new Set(fields)] }, { key: [kind, ...narrowed] });
-    if (!fits || (!types && publish === "minutely")) return [];
+    // A label's token sees no row of a rollup that lacks the label.
+    const isSeen = Object.keys(catalogue.where ?? {}).every((name) => key.includes(name));
+    if (!fits || !isSeen || (!types && publish === "minutely")) return [];
     return (types ?? [undefined]).map((type) => ({
       id: `rollup.${type ?? ""}`,
       label: `${type ? `Only ${type}` : "All events"}, ${publish}`,

@@ -10,6 +10,9 @@ const MOST_SEARCHED = 10_000;
 const values = new Intl.Collator("en", { sensitivity: "base" });
 const names = new Intl.Collator("en", { sensitivity: "base", ignorePunctuation: true });
 
+/** @type {(one: string, other: string) => boolean} */
+export const areSameName = (one, other) => names.compare(one, other) === 0;
+
 /** @typedef {{key: Key, row: Row | undefined}} Candidate */
 
 /**
@@ -116,16 +119,20 @@ async function subjectsMeant(scene, text, qualifiers) {
     const [title, artist] = ["title", "artist"].map((column) => detailOf(scene, row, column));
     return (
       isAlike(field, text, valueOf(row, field)) ||
-      (title && [title, `${artist} ${title}`, `${title} ${artist}`].some((name) => names.compare(text, name) === 0))
+      (title && [title, `${artist} ${title}`, `${title} ${artist}`].some((name) => areSameName(text, name)))
     );
   });
-  if (!scene.columns.includes("title"))
-    return { subjects: named.length > 0 ? bySubject(named) : new Map([[text.trim(), undefined]]), whole: true };
+  if (!scene.columns.includes("title")) {
+    if (named.length > 0) return { subjects: bySubject(named), whole: true };
+    // Only a catalogue can tell an unlisted track from a misspelt one.
+    if (scene.columns.length > 0) return { subjects: found, whole: false };
+    return { subjects: new Map([[text.trim(), undefined]]), whole: true };
+  }
   // The catalogue also has the tracks that are not listed, but finds a title only as it is spelt there.
   const spellings = new Set([text.trim(), ...named.map((row) => detailOf(scene, row, "title"))]);
   const titled = await Promise.all(
     [...spellings]
-      .filter((title) => names.compare(text, title) === 0)
+      .filter((title) => areSameName(text, title))
       .map((title) => lookUp(scene, new Map([["title", title], ...qualifiers]))),
   );
   const subjects = bySubject([...named, ...titled.flat()]);

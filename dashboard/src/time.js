@@ -12,6 +12,9 @@ export const formatMinute = (minute) => new Date(minute * MILLIS).toISOString().
 /** @param {number} minute */
 export const formatDay = (minute) => formatMinute(minute).slice(0, 10);
 
+/** @type {(minute: number, timeZone: string) => string} */
+export const localDay = (minute, timeZone) => new Date(minute * MILLIS).toLocaleDateString("sv", { timeZone });
+
 /** @param {string} text */
 export const isDay = (text) => parseMinute(text) >= 0 && formatDay(parseMinute(text)) === text;
 

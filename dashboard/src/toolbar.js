@@ -1,9 +1,10 @@
-import { CHOSEN, FILTER, linkTo, setting } from "./address.js";
-import { readRows, urlOf } from "./api.js";
+import { CHOSEN, linkTo, setting } from "./address.js";
+import { read, readRows, refusalOf, urlOf } from "./api.js";
 import { groupsAmong } from "./catalogue.js";
-import { byId, el, fill, inputById, keep, showLinks } from "./dom.js";
+import { byId, el, fill, inputById, keep, say, showLinks } from "./dom.js";
 import { idOfView, nameOfView, subjectOf, valueOf, viewsOf } from "./keys.js";
 import { nameOfValue } from "./places.js";
+import { withChosenFilter } from "./profile-address.js";
 import { listing } from "./scene.js";
 import { formatDay } from "./time.js";
 
@@ -37,16 +38,43 @@ export function watchToolbar() {
   addEventListener("hashchange", follow);
   follow();
   addEventListener("keydown", (event) => {
-    if (event.key === "/" && !(event.target instanceof HTMLInputElement)) {
+    const isTyping = event.target instanceof HTMLInputElement || event.target instanceof HTMLSelectElement;
+    if (event.key === "/" && !isTyping) {
       event.preventDefault();
       search.focus();
     }
   });
-  const day = inputById("day");
-  day.onchange = () => {
-    if (!day.validity.badInput) location.assign(linkTo({ day: day.value === day.max ? "" : day.value }));
-  };
+  inputById("day").onchange = chooseDay;
+  addEventListener("hashchange", () => say("day-note", ""));
 }
+
+/** Whether the node is being asked about the day in the field. */
+let isDayChecked = false;
+
+/** A day without counts leaves the page as it is. Each digit of a year that is being typed gives such a day. */
+async function chooseDay() {
+  const field = inputById("day");
+  const { value: day, max: today, validity } = field;
+  if (validity.badInput) return;
+  const address = location.hash;
+  isDayChecked = true;
+  const refusal = !validity.valid
+    ? `There are no counts for ${day}.`
+    : day && day !== today && (await refusalOfDay(day));
+  isDayChecked = false;
+  if (day !== field.value || address !== location.hash) return;
+  say("day-note", refusal ? `${refusal} The counts below are of ${setting("day") || today}.` : "");
+  if (!refusal) location.assign(linkTo({ day: day === today ? "" : day }));
+}
+
+/**
+ * Any other failure is left to the page, which then meets it too.
+ * @param {string} day
+ */
+const refusalOfDay = (day) =>
+  read(urlOf("privacy", { day }))
+    .then(() => "", refusalOf)
+    .catch(() => "");
 
 let dayAsked = "";
 
@@ -59,7 +87,8 @@ export function showDay(latest) {
   const today = latest === undefined ? "" : formatDay(latest);
   const day = setting("day") || today;
   if (field.max !== today) field.max = today;
-  if (field.value !== day && (day !== dayAsked || field !== document.activeElement)) field.value = day;
+  const isTyped = field === document.activeElement || isDayChecked;
+  if (field.value !== day && (day !== dayAsked || !isTyped)) field.value = day;
   dayAsked = day;
 }
 
@@ -92,7 +121,7 @@ export function showToolbar({ privacy, view, columns, filters }, largestRows) {
       select.onchange = () =>
         location.assign(
           linkTo({
-            [FILTER + id]: select.value,
+            ...withChosenFilter(id, select.value),
             ...(select.value && setting(CHOSEN + id) && { [CHOSEN + id]: select.value }),
           }),
         );

@@ -9,6 +9,8 @@ import uPlot from "./uPlot.esm.js";
 
 /** @typedef {import("./profile-figures.js").Figures} Figures */
 
+/** A line with more gaps than this leaves could not be followed, so counts are drawn instead. */
+const LEAST_ESTIMATED_SHARE = 0.8;
 const compact = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 });
 
 /** @type {uPlot | undefined} */
@@ -47,20 +49,26 @@ function periodsOf({ subjects, hourly, aligned }) {
   return { names, rows, places: [...Array(length).keys()].map((step) => first + step) };
 }
 
-/** @param {Figures} figures */
-export function showTrends(figures) {
-  const { hourly, aligned, source } = figures;
+/**
+ * The rows that the chart has, and whether it draws their estimates or their counts.
+ * @param {Figures} figures
+ */
+export function drawnSeries(figures) {
   // One subject's events must not be drawn beside another's listeners.
   const listeners = figures.subjects.some(({ periods }) => periods.some(countsListeners));
   const subjects = figures.subjects.map((one) => ({
     ...one,
     periods: one.periods.filter((row) => countsListeners(row) === listeners),
   }));
+  const rows = subjects.flatMap(({ periods }) => periods);
+  return { subjects, listeners, estimated: areMostlyEstimated(rows, "change", LEAST_ESTIMATED_SHARE) };
+}
+
+/** @param {Figures} figures */
+export function showTrends(figures) {
+  const { hourly, aligned, source } = figures;
+  const { subjects, listeners, estimated } = drawnSeries(figures);
   const { names, rows, places } = periodsOf({ ...figures, subjects });
-  const estimated = areMostlyEstimated(
-    subjects.flatMap(({ periods }) => periods),
-    "change",
-  );
   say(
     "trends-legend",
     `${estimated ? "Estimated events" : listeners ? "Listeners, each once a day," : "Count after caps"} per ${hourly ? "hour" : "day"}, with 95% intervals. A ring marks a period that is unfinished or was delayed.${estimated ? " A gap is a period without an estimate: point at it for its count." : ""}${aligned ? " Each starts at its own release, so the dates set only how many days are shown." : ""}`,
@@ -76,7 +84,7 @@ export function showTrends(figures) {
   };
   const inks = [...byId("profile-totals").children].map(ink);
   /** @param {Row | undefined} row */
-  const isWhole = (row) => !row?.missing_minutes && !row?.delayed;
+  const isWhole = (row) => !row?.missing_minutes && !row?.delayed && !row?.change_incomplete;
   /** @type {(own: Map<number, Row>, end: "value" | "low" | "high", whole: boolean) => (number | null)[]} */
   const column = (own, end, whole) =>
     places.map((place) => {
@@ -99,11 +107,11 @@ export function showTrends(figures) {
       axes: [
         {
           ...axis,
-          size: 28,
-          space: 84,
+          size: 40,
+          space: 52,
           grid: { show: false },
           incrs: [1, 2, 3, 6, 12, 24, 48, 96],
-          values: (_, ticks) => ticks.map((place) => names.get(place) ?? ""),
+          values: (_, ticks) => ticks.map((place) => names.get(place)?.replace(/ (?=\d\d:)/, "\n") ?? ""),
         },
         {
           ...axis,

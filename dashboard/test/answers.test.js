@@ -211,7 +211,11 @@ test("shows a token with a scope only its own tracks, and says so", async () => 
   }
   await lookUp(page, "Home", "US");
   await shows(page, "#exact-key", `track = "t2"`);
-  await shows(await open({ token: "secret", "key.track": "hit", "key.region": "GB" }), "#problem", "There is no key");
+  await shows(
+    await open({ token: "secret", "key.track": "hit", "key.region": "GB" }),
+    "#look-up-note",
+    "There is no key",
+  );
 });
 
 test("marks delayed periods, and claims no rise or fall for them", async () => {

@@ -5,6 +5,7 @@ import { existsSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "no
 import { createServer } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
+import { text } from "node:stream/consumers";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 
@@ -48,11 +49,12 @@ export async function startCluster(settings, start) {
   const env = { ...process.env, HUSHCOUNT_JAVA_OPTS: "-XX:TieredStopAtLevel=1" };
   /** @param {string[]} words */
   const launch = (...words) =>
-    spawn(LAUNCHER, [...words, "--dir", clusterDir], { env, stdio: ["ignore", "ignore", "inherit"] });
+    spawn(LAUNCHER, [...words, "--dir", clusterDir], { env, stdio: ["ignore", "pipe", "inherit"] });
 
   writeFileSync(settingsFile, settings);
   const clock = start ? ["--test-clock", start] : [];
   const up = launch("up", "--port", String(await findPorts()), "--config", settingsFile, ...clock);
+  up.stdout.resume();
   const ended = once(up, "exit");
   process.once("exit", () => up.kill());
   await until(() => existsSync(join(clusterDir, "cluster.json")) || up.exitCode !== null);
@@ -107,7 +109,12 @@ export async function startCluster(settings, start) {
       await call("analyst", `releases/stream?from=${minute}&to=${minute}`);
     },
     /** @param {string[]} words */
-    admin: async (...words) => assert.deepEqual(await once(launch("admin", ...words), "exit"), [0, null]),
+    async admin(...words) {
+      const command = launch("admin", ...words);
+      const [printed, status] = await Promise.all([text(command.stdout), once(command, "exit")]);
+      assert.deepEqual(status, [0, null]);
+      return printed.trim();
+    },
     /** @param {string} changed TOML */
     async configure(changed) {
       writeFileSync(settingsFile, changed);

@@ -72,7 +72,7 @@ test("filters, searches and ranks risers, all kept in an address without the tok
 
   await page.getByLabel("Day (UTC)").fill("2026-03-05");
   await shows(page, "#no-rows", "No listed key matches");
-  await page.getByLabel("Day (UTC)").fill("2026-03-01");
+  await page.evaluate(() => location.assign("#day=2026-03-01"));
   await shows(page, "#problem", "before the cluster was created");
   await page.locator("#day:focus").waitFor();
   assert.equal(await page.locator("#ranking").isVisible(), false);

@@ -15,10 +15,14 @@ rollups = [
 ]`,
   "2026-03-05T22:00:00Z",
 );
-await cluster.call("operator", "catalogue", [{ track: "a1", artist: "Ada", artist_id: "7", album: "Low Tide" }]);
+await cluster.call("operator", "catalogue", [
+  { track: "a1", artist: "Ada", artist_id: "7", album: "Low Tide" },
+  { track: "w1", released: "2026-03-06T05:00Z" },
+]);
 for (const time of ["2026-03-06T05:00:00Z", "2026-03-07T01:00:00Z"]) {
   await cluster.advanceTo(time);
   await cluster.play(500, { track: "a1", region: "US", type: "play", time });
+  await cluster.play(30, { track: "w1", region: "US", type: "play", time });
   await cluster.play(40, { track: "a1", region: "US", type: "save", time });
 }
 await cluster.advanceTo("2026-03-07T02:30:00Z");
@@ -44,11 +48,25 @@ test("adds up tracks, and says why, for days that the rollup does not have", asy
   for (const days of [
     { from: "2026-03-05", zone: "UTC" },
     { from: "2026-03-06", zone: "America/New_York" },
+    { from: "2026-03-06", zone: "Asia/Kolkata" },
   ]) {
     const page = await open({ page: "artist", name: "Ada", ...days });
     await shows(page, "#profile-totals .value", /^1,080$/);
     await shows(page, "#profile-note", "These figures add up its tracks");
   }
+});
+
+test("adds up tracks for today, which a daily rollup does not have yet", async () => {
+  const page = await open({ page: "artist", name: "Ada", from: "2026-03-07", to: "2026-03-07" });
+  await shows(page, "#profile-totals .value", /^540$/);
+  await shows(page, "#profile-note", "no count of 2026-03-07 yet");
+});
+
+test("shows the watch list, and a release's first plays on its page", async () => {
+  const page = await open({ day: "2026-03-06" });
+  await shows(page, "#watch-list li:only-child", /w1.*30from 05:00 through 07:07 UTC/);
+  await page.locator("#watch-list a").click();
+  await shows(page, "#first-plays", /plays3030 to 30.*from 05:00 through 07:07 UTC/);
 });
 
 test("opens with the rollup of a subject whose tracks are too many to add up", async () => {

@@ -1,7 +1,7 @@
 // The pages of albums, artists and tracks, on a cluster without noise. Two albums come out a day apart, at 05:00 UTC.
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { alter, follow, PHONE, shows, startDashboard } from "./browser.js";
+import { alter, download, follow, PHONE, shows, startDashboard } from "./browser.js";
 
 const { cluster, open } = await startDashboard(
   `privacy.epsilon = 1e7\nestimate.share = 0\nrollups = [{key = ["track"], share = 0.2}, {key = ["track", "type"], share = 0.2}]`,
@@ -143,8 +143,7 @@ test("keeps a track's country over several days, and says when a page is worldwi
 });
 
 test("keeps its controls when the days are refused", async () => {
-  const page = await open({ page: "artist", name: "Ada", to: "2026-03-05" });
-  await page.getByLabel("First day").fill("2026-03-06");
+  const page = await open({ page: "artist", name: "Ada", from: "2026-03-06", to: "2026-03-05" });
   await shows(page, "#days-note", "not after the last");
   assert.equal(await page.locator("#profile-totals").isVisible(), false);
   await page.getByLabel("Last day").fill("2026-03-06");
@@ -153,12 +152,99 @@ test("keeps its controls when the days are refused", async () => {
   await shows(page, "#days-note", "400");
 });
 
+test("keeps its figures, and names the field at fault, when a wrong day is typed", async () => {
+  const page = await open({ page: "artist", name: "Ada", from: "2026-03-05", to: "2026-03-06" });
+  const stays = () => shows(page, "#profile-totals", /1,200.*from 2026-03-05 to 2026-03-06/);
+  await stays();
+  await page.getByLabel("First day").fill("1927-03-05");
+  await shows(page, "#typed-day-note", "The first day must be a date from 1971-01-01 to 2026-03-07");
+  await page.getByLabel("First day").fill("2026-03-07");
+  await shows(page, "#days-note", /not after the last.*figures have not changed/);
+  await stays();
+  await page.goBack();
+  await page.locator("#days-note").waitFor({ state: "hidden" });
+  assert.equal(await page.locator("#profile-from:focus").inputValue(), "2026-03-05");
+  for (const day of ["2026-03-09", "20277-03-06"]) {
+    await page.getByLabel("Last day").fill(day);
+    await shows(page, "#typed-day-note", "The last day must be");
+    await stays();
+  }
+});
+
+test("takes a zone as it is typed, under its present name", async () => {
+  const page = await open({ page: "artist", name: "Ada" });
+  await shows(page, "#profile-totals", "1,600");
+  // The browser forgets what was typed after a second's pause, so the slash is tried by itself.
+  const isTakenAway = await page
+    .getByLabel("Time zone")
+    .evaluate(
+      (list) => !list.dispatchEvent(new KeyboardEvent("keydown", { key: "/", bubbles: true, cancelable: true })),
+    );
+  assert.equal(isTakenAway, false);
+  for (const zone of ["Asia/Kolkata", "Asia/Kathmandu", "Europe/Kyiv"])
+    assert.deepEqual(await page.getByLabel("Time zone").selectOption(zone), [zone]);
+});
+
+test("goes back to the ranking without the country that a track's page brought along", async () => {
+  const page = await open({ "key.track": "a1", "key.region": "DE" });
+  await page.getByRole("link", { name: "Over several days" }).click();
+  await shows(page, "#profile-totals .value", /^400$/);
+  await follow(page, "← Back to the ranking");
+  await follow(page, "Low Tide");
+  await shows(page, "#profile-totals", /Low Tide.*1,600/);
+});
+
+test("saves what it shows", async () => {
+  const page = await open({ page: "artist", name: "Ada", with: "Bo", from: "2026-03-04", "only.region": "US" });
+  await shows(page, "#profile-totals", /Ada.*1,000.*Bo✕840/);
+  const { name, lines } = await download(page, "Download CSV");
+  assert.equal(name, "hushcount-artist-Ada-Bo-US-2026-03-04-to-2026-03-07-2026-03-07T0559Z.csv");
+  assert.deepEqual(lines.slice(0, 2), [
+    "by,name,id,title,part,figure,low,high,quality,unit,only,first_minute,last_minute,missing_minutes",
+    `"total","Ada",,"Ada",,1000,1000,1000,"good","events","region=US","2026-03-04T00:00:00Z","2026-03-07T05:59:00Z",0`,
+  ]);
+  const days = lines.filter((line) => line.startsWith(`"day","Bo"`));
+  assert.deepEqual(
+    days.map((line) => line.split(",")[5]),
+    ["0", "700", "90", "50"],
+  );
+});
+
+test("has a legible time axis and a large enough ✕ on a phone", async () => {
+  const page = await open({ page: "album", name: "Low Tide", with: "High Noon", from: "2026-03-05" }, PHONE);
+  await page.addInitScript(() => {
+    const { fillText } = CanvasRenderingContext2D.prototype;
+    CanvasRenderingContext2D.prototype.fillText = function (text, x, y) {
+      this.canvas.dataset.texts += ` ${text}`;
+      fillText.call(this, text, x, y);
+    };
+  });
+  await page.reload();
+  await page.locator(`#trends canvas[data-texts*="03-05"][data-texts*="03-06"][data-texts*="03-07"]`).waitFor();
+  const box = await page.getByLabel("Remove High Noon").boundingBox();
+  assert.ok(box && box.width >= 40 && box.height >= 40, JSON.stringify(box));
+});
+
+test("draws counts where many periods have no estimate", async () => {
+  const page = await open({});
+  await alter(page, /v1\/series/, (body) => {
+    const answer = JSON.parse(body);
+    const estimate = { change_estimate: 77, change_estimate_low: 70, change_estimate_high: 80 };
+    for (const row of answer.rows.slice(-2)) Object.assign(row, estimate, { change_saturated: false });
+    return JSON.stringify(answer);
+  });
+  await shows(page, "#figures", "Events in the day");
+  await page.evaluate(() => location.assign("#page=artist&name=Bo"));
+  await shows(page, "#trends-legend", "Count after caps");
+});
+
 test("keeps its figures when a compared name is misspelt", async () => {
   const page = await open({ page: "artist", name: "Ada" });
-  await compareWith(page, "bo");
-  await shows(page, "#compare-note", `no artist "bo"`);
+  await compareWith(page, "Boo");
+  await shows(page, "#compare-note", `no artist "Boo"`);
+  assert.equal(await page.getByLabel("Compare with").inputValue(), "Boo");
   await shows(page, "#profile-totals > :only-child", /Ada.*1,600/);
-  await compareWith(page, "Bo");
+  await compareWith(page, "bo");
   await shows(page, "#profile-totals", /Bo✕840/);
   assert.equal(await page.locator("#compare-note").textContent(), "");
 });
@@ -205,4 +291,61 @@ test("asks which track is meant when two have the title", async () => {
   await compareWith(page, "Attic");
   await page.locator("#compare-note a", { hasText: "Bo" }).click();
   await shows(page, "#profile-totals", /Attic✕840/);
+  await shows(await open({ page: "track", name: "a2", with: "b1" }), "#profile-totals", /Attic \(Ada\).*Attic \(Bo\)/);
+});
+
+test("counts since release from its time, and not from midnight", async () => {
+  await cluster.call("operator", "catalogue", [{ track: "a1", album: "Low Tide", released: "2026-03-06T12:00Z" }]);
+  await shows(await open({ page: "album", name: "Low Tide" }), "#profile-totals", /Low Tide\D*400.*since release/);
+});
+
+test("keeps two albums of one name apart", async () => {
+  await cluster.call("operator", "catalogue", [
+    { track: "a1", artist: "Ada", album: "Hits", album_id: "x", label: "Harbour" },
+    { track: "a1", artist: "Ada", album: "Low; Tide", album_id: "z", label: "Harbour" },
+    { track: "b1", artist: "Bo", album: "Hits", album_id: "y", label: "Attic" },
+  ]);
+  const page = await open({ "key.track": "a1", day: "2026-03-06", by: "album" });
+  await shows(page, "#ranking", /HitsAda · Harbour1,000.*HitsBo · Attic90/);
+  await shows(page, "#key-details a", /^Low; Tide$/);
+  await page.locator("#ranking a", { hasText: "Attic" }).click();
+  await shows(page, "#ranking li:only-child", "b1");
+  await follow(page, "Hits");
+  await shows(page, "#profile-name", "Bo · Attic");
+  await shows(page, "#profile-totals .value", /^790$/);
+  await compareWith(page, "hits");
+  await page.locator("#compare-note a", { hasText: "Ada" }).click();
+  await shows(page, "#profile-totals", /Hits \(Bo · Attic\).*790.*Hits \(Ada · Harbour\)✕1,000/);
+
+  const unclear = await open({ page: "album", name: "Hits" });
+  await unclear.locator("#profile-note a", { hasText: "Attic" }).click();
+  await shows(unclear, "#profile-totals .value", /^840$/);
+});
+
+test("finds an artist or a label that has no listed track, and saves a formula's name as text", async () => {
+  await cluster.call("operator", "catalogue", [{ track: "c1", artist: `=Çy; "1"`, label: "Cyclone" }]);
+  const page = await open({ search: "cy" });
+  await shows(page, "#names-found", /=Çyartist · CycloneCyclonelabel/);
+  await page.locator("#names-found a").first().click();
+  await shows(page, "#profile-totals", "Cannot be told from zero");
+  assert.ok((await download(page, "Download CSV")).lines[1]?.startsWith(`"total","'=Çy",,"'=Çy",,0,`));
+});
+
+test("answers a misspelt track beside its field, also for a label's token", async () => {
+  await cluster.call("operator", "catalogue", [{ track: "a1", label: "Harbour" }]);
+  const page = await open({ page: "track", name: "a1" });
+  await compareWith(page, "a9");
+  await follow(page, "Compare it as typed");
+  await shows(page, "#compare-note", "reads as noise");
+
+  const token = await cluster.admin("token", "create", "harbour", "--role", "analyst", "--where", "label=Harbour");
+  const scoped = await open({ token });
+  await scoped.getByText("Look up an exact key").click();
+  await scoped.locator("[name=track]").fill("a9");
+  await scoped.locator("[name=region]").fill("DE");
+  await scoped.keyboard.press("Enter");
+  await shows(scoped, "#look-up-note", "No listed track has that name");
+  await follow(scoped, "Look it up as typed");
+  await shows(scoped, "#look-up-note", "within this token's scope");
+  await shows(scoped, "#ranking", "a1");
 });

@@ -26,13 +26,28 @@ test("names the numbers' day in the date field after Back", async () => {
   assert.equal(await day.inputValue(), "2026-03-06");
 });
 
-test("shows no numbers under a day that is still to come, or that does not exist", async () => {
+test("keeps its numbers, and says whose they are, when a day without counts is typed", async () => {
   const page = await open({});
   await shows(page, "#key-name", "New Song");
-  await page.getByLabel("Day (UTC)").fill("2026-03-09");
+  for (const [day, note] of Object.entries({
+    "2026-03-09": "no counts for 2026-03-09",
+    "0002-03-06": "no counts for 0002-03-06",
+    "2020-03-06": "before the cluster was created",
+  })) {
+    await page.getByLabel("Day (UTC)").fill(day);
+    await shows(page, "#day-note", new RegExp(`${note}.*The counts below are of 2026-03-06`));
+    assert.equal(page.url(), `${cluster.url}/#`);
+    await shows(page, "#ranking", "New Song");
+  }
+  await page.getByLabel("Day (UTC)").fill("2026-03-05");
+  await shows(page, "#key-name", "Old Song");
+  assert.equal(await page.locator("#day-note").isVisible(), false);
+});
+
+test("shows no numbers under a link's day that is still to come, or that does not exist", async () => {
+  const page = await open({ day: "2026-03-09" });
   await shows(page, "#problem", "2026-03-09");
   assert.equal(await page.locator("#ranking").isVisible(), false);
-  await shows(await open({ day: "2026-03-09" }), "#problem", "2026-03-09");
   await shows(await open({ day: "2026-02-30" }), "#problem", "2026-02-30");
 });
 

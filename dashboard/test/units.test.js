@@ -36,6 +36,7 @@ test("names the unit of the total, and of a breakdown that has another", async (
 test("calls the plays of tracks that stand in events, and gives all of a finished local day", async () => {
   const page = await open({ page: "label", name: "Harbour", zone: "America/Los_Angeles", ...SIXTH });
   await shows(page, "#profile-totals", /600 to 600.*Events from 2026-03-06 to 2026-03-06/);
+  await shows(page, "#profile-note", /add up its tracks.*no days of this zone/);
 });
 
 test("adds up tracks for days from before the rollup of listeners", async () => {

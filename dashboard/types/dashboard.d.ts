@@ -17,6 +17,8 @@ interface Row {
   listed_only?: boolean;
   unconfirmed?: boolean;
   delayed?: boolean | null;
+  incomplete?: boolean;
+  change_incomplete?: boolean;
   change_since?: string;
   missing_minutes?: number;
   change?: number | null;
@@ -39,11 +41,14 @@ interface Estimate extends Figure {
   refusedShare: number;
 }
 
-type Quality = "good" | "fair" | "rough" | "at least" | "noise" | "delayed";
+type Quality = "good" | "fair" | "rough" | "at least" | "noise" | "delayed" | "incomplete";
 
 /** What a reader is told of a row. */
 interface Answer {
   value: number;
+  low: number;
+  /** None if the interval has no upper end. */
+  high: number | undefined;
   interval: string;
   quality: Quality;
 }
@@ -73,6 +78,16 @@ interface Catalogue {
   stored: string | null;
   /** The token's scope, if it has one. */
   where?: Record<string, string[]>;
+}
+
+/** An artist, album or label of the catalogue. */
+interface Name {
+  column: string;
+  name: string;
+  /** Only where another has the same name. */
+  id: string | null;
+  artists: string[];
+  labels: string[];
 }
 
 /** All that a page's numbers depend on, but for its token, which never changes. Minutes count from the epoch. */

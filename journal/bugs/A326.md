@@ -10,6 +10,10 @@
 
 **Cost.** A sound lone row with a spare separator after an unread column is refused.
 
-**What no reader can mend.** If every row so far has a title like `10,000 Days` and an empty last column, the file has the very bytes of a sound one that ends its rows in a separator. To refuse it would refuse all those.
+**What was left until 6.0.0.** If every row so far has a title like `10,000 Days` and an empty last column, the file has the very bytes of a sound one that ends its rows in a separator.
 
-**Test.** `CsvDumpsTest.oneRowProvesNoHabitOfEndingInASeparatorAndAsManyNarrowerOnesEndIt`, `titlesThatWereSplitBeforeASpaceProveNoHabit` and the expected failure after it.
+**The final fix.** The reader no longer guesses. A row wider than its header is refused, and `--csv spare-separator` asks for exactly one spare cell. So a row's verdict depends on no other row, and `UsualWidth`
+with the rules of A395, L390 and L525 is gone. A twin is refused too: a spreadsheet that saves such a file widens the header by an unnamed column, into which the moved cell falls.
+Accepting a spare separator when the last column must be filled was considered. It still miscounts a split row that lacks its last value. The cost is that a file with that habit needs the option.
+
+**Test.** `CsvDumpsTest.aSplitRowIsRefusedHoweverManyOthersAreSplitAlike` and the two after it.

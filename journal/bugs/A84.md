@@ -11,4 +11,7 @@
 **Still open: habits that change while the events stay the same.** No reading of the published values can notice that. Listeners who play as many different tracks as before, but all of one artist, leave the main key's tallies as they were.
 And that artist's count is the same as if more people had played her less. It takes [tallies of the rollup's own](../daily-estimates.md#designs), which change the mechanism and its proof, and have not been built.
 
+For 6.0.0 this was looked at again, and left. The budget already sets a share aside for such tallies. But a daily rollup judges an event apart from the main key, so sampling its refusals once each needs ids, samples and
+followers' checks of its own in the ledger, which was being rebuilt at the time. They would show only a change in a whole class of keys. Dating the table bounds its age but not its error, and each new measurement costs a day's budget.
+
 **Tests.** `DailyEstimatorTest.anIntervalHoldsOnceListenersStayWithOneArtist` is expected to fail. The fix has `CatalogueRollupsIT.keptSharesOfADayWithTwiceTheEventsGiveNoEstimateJustAsNoneDo`.

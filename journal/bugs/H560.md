@@ -1,4 +1,4 @@
-# H560: a finalized trial's revocation ends a live token (open)
+# H560: a finalized trial's revocation ends a live token
 
 **Found by** a model that tested the fixes of O422 and S40, and had not written them.
 
@@ -6,6 +6,8 @@
 
 **Cause.** `StoreOrders.keepFolder` gives the trial the folder unasked, and a cluster obeys any writer's marks of revocation.
 
-**Why it is open.** Never keeping the folder would bring O422 back. Telling the two apart takes a rule in the store, such as releases heard of after this run's abandonment. That has not been tried.
+**Fix.** `keepFolder` is gone. A folder without a claim goes only to a cluster that has counted one of its days since its ledgers began, which a trial has not.
 
-**Test.** `StoreUpgradeTest.aTrialOnCopiesThatIsFinalizedLeavesTheLiveFolderAlone`, expected to fail. It shows the claim, which lets the trial write marks.
+**Cost.** [O422](O422.md) is back as one reported step: a cluster of 4.0.0 that is upgraded on a day that it has abandoned must run `take-over-store`. A rule that tells it from a trial by the store's newer marks fails whenever the live cluster is stopped meanwhile.
+
+**Test.** `StoreUpgradeTest.aTrialOnCopiesThatIsFinalizedLeavesTheLiveFolderAlone`.

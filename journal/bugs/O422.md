@@ -10,4 +10,4 @@
 
 **Cost.** A trial on copies of a cluster at level 4, if it can reach the live store and is finalized, claims the live folder. The live cluster's `status` then says how to take it back. At level 4 nothing tells such a trial from a recovery.
 
-**Test.** `StoreUpgradeTest.aClusterThatFinalizesOnAnAbandonedDayKeepsItsFolder`.
+**Test.** `StoreUpgradeTest.oneThatIsUpgradedOnAnAbandonedDayIsToldToTakeItOver`, since 6.0.0 took this fix back for the sake of [H560](H560.md).

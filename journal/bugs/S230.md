@@ -10,4 +10,7 @@
 
 **Cost.** A label that loses one track loses its rollup's row on the days that counted the track. It gets the noisier sum of its tracks there, or 413 if it has over 250,000. Labels no longer get rows of rollups by the events' artist or album.
 
-**Test.** `RandomCataloguesIT`, and `ScopeTest.aRowThatTheEventsNamedIsHiddenFromALabelAndItsOwnTracksStandIn`.
+**What was left until 6.0.0.** A label got an artist's row only while all her tracks were its own, so a missing row told it that she had a record at a rival, even an unreleased one. A key that the day's edition lacked was treated differently from a rival's too.
+Any rule that looks at whose tracks a row holds has this leak. So `KeyJudge.tellsItsOwner` now hides every row that has neither a track nor the scope's columns. A label loses the rollups by artist and by album, and gets its tracks' sums; `["label", "artist"]` gives it exact rows.
+
+**Test.** `ChangingCatalogueIT.aLabelCannotTellItsSharedArtistFromItsOthersByTheirRows`, `RandomCataloguesIT`, and `ScopeTest.aRowThatTheEventsNamedIsHiddenFromALabelAndItsOwnTracksStandIn`.

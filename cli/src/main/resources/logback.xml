@@ -15,6 +15,7 @@
   <logger name="org.apache.kafka.clients.NetworkClient" level="${hushcount.log.kafka:-WARN}"/>
   <!-- Its only line at this level says that records were deleted before they were read. -->
   <logger name="org.apache.kafka.clients.consumer.internals.FetchCollector" level="${hushcount.log.kafka:-INFO}"/>
+  <logger name="org.apache.parquet" level="ERROR"/>
   <root level="WARN">
     <appender-ref ref="stderr"/>
   </root>

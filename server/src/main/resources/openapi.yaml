@@ -50,7 +50,7 @@ paths:
                 properties:
                   clock: {type: string, format: date-time}
                   test_clock: {type: boolean}
-                  lateness_seconds: {type: integer}
+                  lateness_seconds: {description: How far behind the clock an event may be just now., type: integer}
                   earliness_seconds: {type: integer}
         default: {$ref: "#/components/responses/Problem"}
   /v1/ingest/bookmarks:
@@ -195,6 +195,25 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Rows"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/ratio:
+    get:
+      summary: One key's estimate over another's, with an interval that allows for the caps (role analyst)
+      parameters:
+        - $ref: "#/components/parameters/minute"
+        - $ref: "#/components/parameters/zone"
+        - $ref: "#/components/parameters/since"
+        - $ref: "#/components/parameters/fields"
+        - {name: over.region, in: query, description: "The denominator's value of this field. Any field may follow over., and one must.", schema: {type: string}, example: SE}
+        - $ref: "#/components/parameters/format"
+      responses:
+        "200":
+          description: The ratio, or why it is withheld.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Ratio"}}
+            application/x-ndjson: {schema: {$ref: "#/components/schemas/Ratio"}}
+            text/csv: {}
+            application/vnd.apache.parquet: {}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/series:
     get:
       summary: One key's rows through time (role analyst)
@@ -332,6 +351,36 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Catalogue"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/catalogue/names:
+    get:
+      summary: Find the catalogue's artists, albums and labels, listed or not (role analyst)
+      parameters:
+        - {name: search, in: query, description: "Words of a name, or of an album's name and artist, in any case. Give this or name.", schema: {type: string}, example: tide}
+        - {name: name, in: query, description: An exact name., schema: {type: string}}
+        - {name: id, in: query, description: Chooses among those that have the name., schema: {type: string}}
+        - {name: columns, in: query, description: "Any of artist, album and label, apart by commas. By default all.", schema: {type: string}}
+        - {name: n, in: query, schema: {type: integer, minimum: 1, maximum: 100, default: 20}}
+      responses:
+        "200":
+          description: The best matches first
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [names]
+                properties:
+                  names:
+                    type: array
+                    items:
+                      type: object
+                      required: [column, name, id, artists, labels]
+                      properties:
+                        column: {enum: [artist, album, label]}
+                        name: {type: string}
+                        id: {description: Null unless another has the same name., type: [string, "null"]}
+                        artists: {description: Up to four of an album's., type: array, items: {type: string}}
+                        labels: {description: Up to four of an artist's or an album's., type: array, items: {type: string}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/catalogue/remove:
     post:
       summary: Remove the catalogue (role operator)
@@ -390,8 +439,17 @@ paths:
       summary: A ticket for one order (role operator)
       responses:
         "200":
-          description: Null until an upgrade from 4.0.0 is finalized.
-          content: {application/json: {schema: {type: object, required: [ticket], properties: {ticket: {type: [string, "null"]}}}}}
+          description: The ticket.
+          content: {application/json: {schema: {type: object, required: [ticket], properties: {ticket: {type: string}}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/challenge:
+    get:
+      summary: What the commands sign with ca.key, while a halted cluster may have forgotten its tokens
+      security: []
+      responses:
+        "200":
+          description: At any other time the answer is 409.
+          content: {application/json: {schema: {type: object, required: [cluster, nonce], properties: {cluster: {type: string}, nonce: {type: string}}}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/admin/{action}:
     post:
@@ -402,7 +460,7 @@ paths:
           in: path
           required: true
           schema:
-            enum: [clock, add-node, drain, retire-certificates, retire-join-secrets, show-upgrade, finalize-upgrade, begin-maintenance, end-maintenance, show-maintenance, show-trouble, give-up, give-up-days, list-removed-nodes, declare-lost, declare-moved, skip-store-check, take-over-store, claim, begin, abandon-day, create-token, revoke-token, list-tokens, apply-config, show-config, audit-log]
+            enum: [clock, add-node, drain, retire-certificates, retire-join-secrets, show-upgrade, finalize-upgrade, begin-maintenance, end-maintenance, show-maintenance, add-incident, remove-incident, list-incidents, show-trouble, give-up, give-up-days, list-removed-nodes, declare-lost, declare-moved, skip-store-check, take-over-store, claim, begin, abandon-day, create-token, revoke-token, list-tokens, apply-config, show-config, audit-log]
           example: clock
         - $ref: "#/components/parameters/ticket"
       requestBody:
@@ -417,10 +475,13 @@ paths:
                 length: {description: "begin-maintenance: how long the mark lasts, such as PT1H", type: string}
                 before: {description: "retire-certificates and retire-join-secrets: those that became valid earlier are refused", $ref: "#/components/schemas/Time"}
                 even_in_use: {description: "retire-join-secrets: also if that cuts running nodes off", type: boolean}
-                proof: {description: "claim: a signature by admin/ca.key, which the commands make", type: string}
+                proof: {description: "claim: a signature of the challenge by admin/ca.key, which the commands make", type: string}
                 from: {description: "take-over-store: the other_store_writer of the status", type: integer}
+                incident: {description: "add-incident and remove-incident: its firstMinute and lastMinute, counted from 1970, and where, the values of the lost events by field", type: object}
                 shard: {description: declare-lost, type: integer}
                 survivor: {description: declare-lost, type: string}
+                gone: {description: "declare-lost and abandon-day: the nodes that show-trouble named. The order is refused once one is back.", type: array, items: {type: string}}
+                halted: {description: "abandon-day: it is meant for a halt, and is refused once that is over", type: boolean}
                 day: {description: abandon-day, type: string, format: date}
                 token: {description: "create-token: its name, its role (ingest, analyst, monitor or operator), the sha256 of its secret and, if it is to end, the time when it expires. An analyst's may have a grant, with where (lists of values by name), sees_ahead and its rate in reads a second. With sign_on (issuer, client, group and perhaps claim and scopes) it is for that group's members, and its secret opens nothing.", type: object}
                 name: {description: revoke-token, type: string}
@@ -445,6 +506,7 @@ paths:
                   counter_shards: {description: Of the cluster's first day. No day has fewer., type: integer}
                   counter_shards_by_day: {type: object, additionalProperties: {type: integer}}
                   releases_by_day: {description: "A fingerprint of each day's releases, to tell whether a backup holds the same.", type: object, additionalProperties: {type: string}}
+                  whole_releases_by_day: {description: "For a day that was cut back, the fingerprint that it will have if its end returns.", type: object, additionalProperties: {type: string}}
                   days: {type: array, items: {type: string, format: date}}
                   controller: {description: "The file with the settings, tokens, audit log and spent budget; null while the cluster is halted.", type: [string, "null"]}
         default: {$ref: "#/components/responses/Problem"}
@@ -680,12 +742,28 @@ components:
         delayed_as_of: {description: The last release whose events delayed takes in. It moves on until the lateness has passed., type: [string, "null"], format: date-time}
         counted_until: {description: "Of the watch list: the last minute whose events are in the row. Null before the watch.", type: [string, "null"], format: date-time}
         watched_minutes: {description: "Of the watch list: how many minutes of the period, or of the day so far, lie in the watch. With 0, nothing was measured.", type: [integer, "null"]}
+        incomplete: {description: "Whether an operator's incident says that the total lacks events. Rows have this and the next once the cluster has an incident.", type: boolean}
+        change_incomplete: {description: The same for the change., type: boolean}
         listed: {type: boolean}
         unconfirmed: {description: "Whether noise alone may have listed this known key, so that rankings leave it out.", type: boolean}
         keys: {description: How many counts a sum or group adds up., type: integer}
         listed_only: {description: "Of a ranked group: whether it adds up only its listed keys, and so may be too low.", type: boolean}
     GroupBy: {description: "Key fields, the catalogue's columns, or labels that each key carries. The rows are then the groups.", type: array, maxItems: 8, items: {type: string}}
     Keys: {type: array, maxItems: 250000, items: {type: object, additionalProperties: {$ref: "#/components/schemas/Text"}}}
+    Ratio:
+      type: object
+      required: [minute, ratio, ratio_low, ratio_high, numerator, denominator, delayed, incomplete]
+      additionalProperties: false
+      properties:
+        minute: {$ref: "#/components/schemas/Time"}
+        ratio: {type: [number, "null"]}
+        ratio_low: {type: [number, "null"]}
+        ratio_high: {type: [number, "null"]}
+        numerator: {type: [integer, "null"], description: Its estimate of raw events.}
+        denominator: {type: [integer, "null"]}
+        withheld: {type: string, description: "Why there is no ratio, if there is none."}
+        delayed: {type: boolean, description: Whether either figure has this mark.}
+        incomplete: {type: boolean}
     Mover:
       description: A key's fields or a group's labels, and its events in two periods. They are estimates if both periods have them.
       type: object
@@ -694,13 +772,14 @@ components:
         movement: {description: period_events less earlier_events., type: [integer, "null"]}
         movement_low: {description: "With movement_high, a 95% interval. Null if an estimate is saturated.", type: [integer, "null"]}
         movement_high: {type: [integer, "null"]}
-        moved: {description: "True for those chosen at a false discovery rate of 5%. Null if a period is delayed.", type: [boolean, "null"]}
+        moved: {description: "True for those chosen at a false discovery rate of 5%. Null if a period is delayed or incomplete.", type: [boolean, "null"]}
         period_events: {type: [integer, "null"]}
         earlier_events: {type: [integer, "null"]}
         change_since: {$ref: "#/components/schemas/Time"}
         minute: {$ref: "#/components/schemas/Time"}
         earlier_minute: {$ref: "#/components/schemas/Time"}
         saturated: {description: "One period's estimate could be several times off. Null if a change is.", type: [boolean, "null"]}
+        incomplete: {description: Whether an incident says that either period lacks events., type: boolean}
         delayed: {description: Whether many delayed events moved into either period or out of it., type: [boolean, "null"]}
         delayed_as_of: {description: The last release whose events delayed takes in., type: [string, "null"], format: date-time}
         counted_until: {description: "Of the watch list: the last minute whose events are in the row. Null before the watch.", type: [string, "null"], format: date-time}
@@ -781,6 +860,7 @@ components:
         cap_rule_version: {description: A day keeps the rules that it began with., type: integer}
         estimator_version: {type: integer}
         lateness_seconds: {type: integer}
+        accepts_whole_day: {description: "Present if older events count too while their own UTC day is open.", type: boolean}
         earliness_seconds: {type: integer}
     Budget:
       type: object
@@ -792,7 +872,7 @@ components:
         days: {type: integer}
         epsilon: {type: number}
         delta: {type: number}
-        ceiling: {description: "The most that a day's budget can ever be set to, if the cluster was created with that.", type: object, properties: {epsilon: {type: number}, delta: {type: number}}}
+        ceiling: {description: "The most that a day's budget can ever be set to, if the cluster was created with that.", type: object, properties: {epsilon: {type: number}, delta: {type: number}, window: {description: "The most that any so many days in a row add up to.", type: object, properties: {epsilon: {type: number}, days: {type: integer}}}}}
         complete: {type: boolean, description: "If false, epsilon and delta may be too small."}
         unrecorded_days:
           type: array

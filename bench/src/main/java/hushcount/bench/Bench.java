@@ -24,6 +24,7 @@ import hushcount.bench.scale.ControllerBenchmark;
 import hushcount.bench.scale.ScaleBenchmark;
 import hushcount.bench.scale.ShuffleBenchmark;
 import hushcount.bench.speed.MainBenchmark;
+import hushcount.bench.speed.OverloadBenchmark;
 import hushcount.bench.speed.PeerBenchmark;
 import hushcount.bench.speed.TallyCheck;
 import picocli.CommandLine;
@@ -56,6 +57,7 @@ import picocli.CommandLine.ScopeType;
             JudgingOnceBenchmark.class,
             LookUpTiming.class,
             MainBenchmark.class,
+            OverloadBenchmark.class,
             PeerBenchmark.class,
             QuestionsBenchmark.class,
             ControllerBenchmark.class,

@@ -14,6 +14,7 @@ import hushcount.cli.generate.GenerateCommand;
 import hushcount.cli.local.TrainCommand;
 import hushcount.cli.local.UpCommand;
 import hushcount.cli.plan.PlanCommand;
+import hushcount.cli.privacy.PrivacyCommand;
 import hushcount.cli.read.ExportCommand;
 import hushcount.cli.read.GetCommand;
 import hushcount.cli.read.LoginCommand;
@@ -66,6 +67,7 @@ public final class Main {
             TopCommand.class,
             ExportCommand.class,
             ReportCommand.class,
+            PrivacyCommand.class,
             StatusCommand.class,
             AdminCommand.class);
 
@@ -88,6 +90,8 @@ public final class Main {
 
     public static void main(String[] args) {
         System.setOut(new PrintStream(StandardOutput.STREAM, true, UTF_8));
+        // The client's warnings go through the JDK's logging, which would add a line with its class and method.
+        System.setProperty("java.util.logging.SimpleFormatter.format", "%5$s%6$s%n");
         CommandLine root = commandLine(args);
         int code = root.execute(args);
         for (CommandLine command : root.getSubcommands().values()) {

@@ -22,6 +22,10 @@ final class RunQueue {
         return events;
     }
 
+    long bytes() {
+        return bytes;
+    }
+
     boolean fillsBatch() {
         return bytes >= FULL_BYTES;
     }

@@ -87,7 +87,10 @@ final class ShardLane {
     }
 
     boolean isReady(long now) {
-        return attempt == null && !waiting.isEmpty() && backoff.isOver(now) && (gathering.isOver(now) || hasBacklog());
+        return attempt == null
+                && !waiting.isEmpty()
+                && backoff.isOver(now)
+                && (gathering.isOver(now, waiting.bytes()) || hasBacklog());
     }
 
     /** Whether the next try is large, and waiting would not make it any larger. */

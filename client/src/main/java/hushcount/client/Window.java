@@ -11,7 +11,7 @@ final class Window {
     private static final int MOST_EVENTS = 1 << 20;
 
     private static final int FIRST_EVENTS = 16_384;
-    /** A leader gives up on a batch after 3 s, though it may still judge it. Its resend is then work done twice. */
+    /** A leader lets in about a second's work, and turns the rest away. */
     private static final long PROMPT_MILLIS = 750;
     /** Slow answers shrink it no further, since they may be slow whatever their size. */
     private static final int FEWEST_EVENTS_IF_SLOW = 4_096;

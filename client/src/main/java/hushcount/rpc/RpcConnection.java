@@ -21,6 +21,7 @@ public final class RpcConnection implements AutoCloseable {
     private final PeerRules rules;
     private final String token;
     private @Nullable RpcSession session;
+    private Runnable whenBroken = () -> {};
     private boolean closed;
 
     /** A connection to a peer, which knows us by the context's certificate. */
@@ -50,6 +51,12 @@ public final class RpcConnection implements AutoCloseable {
         this.token = token;
     }
 
+    /** Has the action run, which must not block, each time a socket that was open ends. Set it before the first call. */
+    public synchronized RpcConnection whenBroken(Runnable action) {
+        whenBroken = action;
+        return this;
+    }
+
     /**
      * Sends a request, which the caller must not change afterwards, and never blocks. The future fails only with an
      * {@link RpcException}. It completes on a thread that other connections share, so what depends on it must not block.
@@ -65,7 +72,7 @@ public final class RpcConnection implements AutoCloseable {
                 return CompletableFuture.failedFuture(new RpcException(Kind.UNREACHABLE, "the connection is closed"));
             }
             if (session == null || session.isDueForReplacement()) {
-                session = RpcSession.start(address, tls, rules, token);
+                session = RpcSession.start(address, tls, rules, token, whenBroken);
             }
             current = session;
         }

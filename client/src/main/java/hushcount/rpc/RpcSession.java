@@ -36,6 +36,7 @@ final class RpcSession implements FrameInput.Receiver {
     private record Call(Frame request, long deadlineNanos, CompletableFuture<byte[]> answer) {}
 
     private final String peer;
+    private final Runnable whenBroken;
     private final Map<Integer, Call> calls = new LinkedHashMap<>();
     private int lastId;
     private long bytesInFlight;
@@ -48,12 +49,14 @@ final class RpcSession implements FrameInput.Receiver {
     private @Nullable RpcException failure;
     private long failedNanos;
 
-    private RpcSession(String peer) {
+    private RpcSession(String peer, Runnable whenBroken) {
+        this.whenBroken = whenBroken;
         this.peer = peer;
     }
 
-    static RpcSession start(InetSocketAddress address, @Nullable SSLContext tls, PeerRules rules, String token) {
-        RpcSession session = new RpcSession(address.getHostString() + ":" + address.getPort());
+    static RpcSession start(
+            InetSocketAddress address, @Nullable SSLContext tls, PeerRules rules, String token, Runnable whenBroken) {
+        RpcSession session = new RpcSession(address.getHostString() + ":" + address.getPort(), whenBroken);
         Environment.SYSTEM.spawn(() -> session.connect(address, tls, rules, token));
         return session;
     }
@@ -256,13 +259,14 @@ final class RpcSession implements FrameInput.Receiver {
         return open != null && open.progressNanos() - nanos > 0;
     }
 
+    @SuppressWarnings("FutureReturnValueIgnored") // Nothing cancels the ping's judgement.
     private void pingIfSilent(long now) {
         boolean silent = !heardSince(unansweredSinceNanos) && now - unansweredSinceNanos >= SILENCE_BEFORE_PING_NANOS;
         if (link != null && silent && !pinging) {
             pinging = true;
             link.enqueue(Frame.of(Frame.PING, 0, ""));
             Link pinged = link;
-            var unused = Timers.after(PING_NANOS, () -> judgePing(pinged, now));
+            Timers.after(PING_NANOS, () -> judgePing(pinged, now));
         }
     }
 
@@ -296,6 +300,7 @@ final class RpcSession implements FrameInput.Receiver {
         }
         if (link != null) {
             link.close(cause);
+            whenBroken.run();
         }
         unanswered.forEach(call -> call.answer.completeExceptionally(error));
     }

@@ -9,7 +9,7 @@ import java.util.stream.IntStream;
  * session's top bits name it.
  */
 final class Course {
-    /** The longest that a device holds an event back. It is inside the default lateness of an hour. */
+    /** The longest that a device holds an event back. By default a cluster accepts that, also across midnight. */
     static final int LONGEST_DELAY_MILLIS = 45 * 60_000;
 
     /** For each habit, the chance that a track is skipped after one that was heard, and after one that was skipped. */

@@ -10,7 +10,7 @@ import java.time.Duration;
  * @param hotShare the share of events moved to one single key, {@link Traffic#hotTrack} in the largest region
  */
 public record Quirks(double lateShare, Duration longestDelay, double resentShare, double hotShare) {
-    /** Inside the default lateness of an hour, with room for a backlog. */
+    /** Inside the hour that a cluster accepts by default also across midnight, with room for a backlog. */
     private static final Duration USUAL_DELAY = Duration.ofMinutes(50);
 
     public static final Quirks NONE = new Quirks(0, USUAL_DELAY, 0, 0);

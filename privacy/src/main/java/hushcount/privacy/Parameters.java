@@ -106,6 +106,11 @@ public record Parameters(
         return keys.stream().anyMatch(key -> !key.rule().fromCatalogue().isEmpty());
     }
 
+    /** Whether a budget of that epsilon is large enough for these caps. */
+    public boolean canHaveEpsilon(double other) {
+        return Budget.canBeKept(other, delta, caps, keys, estimation, versions);
+    }
+
     public Parameters withEpsilon(double newEpsilon) {
         return new Parameters(newEpsilon, delta, lookups, caps, keys, estimation, versions);
     }

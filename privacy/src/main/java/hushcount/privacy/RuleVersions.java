@@ -9,7 +9,7 @@ package hushcount.privacy;
  */
 public record RuleVersions(int capRule, int estimator) {
     private static final int NEWEST_CAP_RULE = 3;
-    private static final int NEWEST_ESTIMATOR = 5;
+    private static final int NEWEST_ESTIMATOR = 6;
 
     /** The rules of a plan that names none. */
     public static final RuleVersions FIRST = new RuleVersions(1, 1);
@@ -79,6 +79,21 @@ public record RuleVersions(int capRule, int estimator) {
     /** Nor do they allow for listeners who run out of points within one span. */
     public boolean allowsForBursts() {
         return estimator >= 5;
+    }
+
+    /** The first five estimators show the keys of a group that is too small to measure, and take it to be at most somewhat heavier. */
+    public boolean withholdsUnmeasuredGroups() {
+        return estimator >= 6;
+    }
+
+    /** Nor do they allow for keys that were played only after their group's listeners had all run out of points. */
+    public boolean allowsForDrySpells() {
+        return estimator >= 6;
+    }
+
+    /** Nor do their days' intervals allow for a listener whom a watch counts on both sides of midnight. */
+    public boolean allowsForWatchesAcrossMidnight() {
+        return estimator >= 6;
     }
 
     /** Under the first cap rule, ledgers remember all of a listener's day, whatever the caps. */

@@ -16,7 +16,7 @@ public record SamplerError(double sum, double sumOfSquares) {
     private static final double UNCOVERED = 0x1p-83;
 
     /** The sampler has 1% of delta: half for that chance, and half for errors that all happen to lean one way. */
-    private static final double HALF_OF_SHARE = 0.005;
+    public static final double HALF_OF_SHARE = 0.005;
 
     static SamplerError ofKeys(int keys, double scale) {
         return ofKeys(keys, scale, Tree.MINUTES);
@@ -36,6 +36,16 @@ public record SamplerError(double sum, double sumOfSquares) {
     public double cost(double epsilon, double delta) {
         double logOdds = epsilon + StrictMath.log(2 / (HALF_OF_SHARE * delta));
         return 2 * Math.min(sum, sumOfSquares / 2 + Math.sqrt(2 * sumOfSquares * logOdds));
+    }
+
+    /** What the error adds to a day's shift between the worlds, if it is taken for a Gaussian step on either side. */
+    public double shift() {
+        return 2 * Math.sqrt(Math.PI / 2 * sumOfSquares);
+    }
+
+    /** The largest epsilon at which the far tail is {@linkplain #tailIsCovered covered}. */
+    public static double largestCoveredEpsilon(double dailyDelta) {
+        return StrictMath.log(HALF_OF_SHARE * dailyDelta / UNCOVERED - 1);
     }
 
     /** Whether the sampler's share of a day's delta covers its far tail at this epsilon. */

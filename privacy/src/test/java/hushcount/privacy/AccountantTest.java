@@ -105,12 +105,12 @@ class AccountantTest {
         assertThat(month.epsilon()).isBetween(11.809, 11.82);
         assertThat(Guarantee.ofDays(Collections.nCopies(365, Parameters.DEFAULT))
                         .epsilon())
-                .isEqualTo(730);
+                .isBetween(55.0, 56.0);
     }
 
     /** At epsilon 0.1 the budget refuses the most points that the chooser knows. */
     @ParameterizedTest
-    @CsvSource({"2, 11.89, 11.91", "0.1, 0.5, 0.9"})
+    @CsvSource({"2, 11.86, 11.88", "0.1, 0.5, 0.9"})
     void theTotalOfSelfSetDaysHoldsWhateverCapsWereChosen(double epsilon, double least, double most) {
         Parameters settings = Parameters.DEFAULT.withEpsilon(epsilon);
         double total = Guarantee.ofDays(Collections.nCopies(30, settings)).epsilon();

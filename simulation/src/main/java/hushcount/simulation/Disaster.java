@@ -173,7 +173,7 @@ public enum Disaster {
 
     private static void giveUpLostDays(Cluster cluster) throws InterruptedException {
         View view = cluster.freshView();
-        if (view.schedule().lost().newestInDoubt(view).isPresent()) {
+        if (view.newestDayInDoubt().isPresent()) {
             cluster.order(new AdminRequest.GiveUpDays());
         }
     }

@@ -305,6 +305,17 @@ public enum Fault {
         }
     },
     /** Takes minutes too. */
+    LAST_RESORT {
+        @Override
+        void strike(Stage stage) throws InterruptedException {
+            LastResort.of(stage.world().scenario.seed()).strike(stage);
+        }
+
+        @Override
+        List<Fault> mishaps() {
+            return List.of(SPIKE);
+        }
+    },
     SPARING {
         @Override
         void strike(Stage stage) throws InterruptedException {

@@ -11,6 +11,8 @@ public enum Promise {
     RECOVERY,
     /** While no data is lost, {@code status} advises giving some up only if copies are gone for good. */
     SOUND_ADVICE,
+    /** An order that gives up data is not carried out once the fault that it answers is over. */
+    NEEDED_ORDER,
     /** A day is planned with its catalogue while some node has that. */
     WHOLE_PLAN,
     /** No code fails in a way that no fault explains. */

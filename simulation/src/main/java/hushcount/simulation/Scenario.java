@@ -53,7 +53,8 @@ public record Scenario(
 
     /** Growth is listed twice, since hardly anything else splits a ledger. */
     private static final List<Fault> FAULTS = Stream.concat(Stream.of(Fault.values()), Stream.of(Fault.GROW))
-            .filter(fault -> !List.of(Fault.ORDEAL, Fault.SPARING, Fault.STALE_NODE, Fault.KILL_EACH_IN_TURN)
+            .filter(fault -> !List.of(
+                            Fault.ORDEAL, Fault.SPARING, Fault.LAST_RESORT, Fault.STALE_NODE, Fault.KILL_EACH_IN_TURN)
                     .contains(fault))
             .toList();
 
@@ -96,6 +97,11 @@ public record Scenario(
         int fewest = Sparing.of(seed).judge() == Sparing.Judge.DRAIN ? 4 : 3;
         int nodes = fewest + Math.floorMod(seed / Sparing.ALL.size(), 2);
         return small(seed, List.of(nodes), SETTINGS, "").withOnly(Fault.SPARING, NEARLY_NOON);
+    }
+
+    /** The seeds go through every {@link LastResort}. Midnight is near, so that an abandoned day soon ends. */
+    public static Scenario lastResort(long seed) {
+        return small(seed, List.of(5), SETTINGS, "").withOnly(Fault.LAST_RESORT, MIDNIGHT.minusSeconds(240));
     }
 
     /** On the real clock, under a light load. */

@@ -1,7 +1,9 @@
 package hushcount.simulation;
 
+import hushcount.formats.Minutes;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.admin.Refusal;
+import hushcount.server.settings.Lateness;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.NavigableMap;
@@ -15,7 +17,7 @@ final class Timekeeper {
     private long askedMillis;
     private long confirmedMillis;
     private boolean held;
-    private final NavigableMap<Long, Duration> latenessFrom = new TreeMap<>();
+    private final NavigableMap<Long, Lateness> latenessFrom = new TreeMap<>();
 
     Timekeeper(World world, Cluster cluster) {
         this.world = world;
@@ -25,12 +27,15 @@ final class Timekeeper {
         raiseLateness(Long.MIN_VALUE, cluster.genesis.settings().lateness());
     }
 
-    void raiseLateness(long fromMillis, Duration lateness) {
+    void raiseLateness(long fromMillis, Lateness lateness) {
         latenessFrom.put(fromMillis, lateness);
     }
 
-    long latenessMillisAt(long millis) {
-        return latenessFrom.headMap(millis, true).lastEntry().getValue().toMillis();
+    /** When an event of that time becomes late, under the lateness that holds at some time. */
+    long lateAfter(long eventMillis, long atMillis) {
+        Lateness lateness = latenessFrom.headMap(atMillis, true).lastEntry().getValue();
+        long endOfItsDay = Minutes.startMillis(Minutes.firstOf(Minutes.day(Minutes.of(eventMillis)) + 1)) - 1;
+        return Math.max(eventMillis + lateness.limit().toMillis(), lateness.wholeDay() ? endOfItsDay : 0);
     }
 
     /** Every ledger judges by this time or a later one, give or take its leader's lag on the real clock. */

@@ -57,8 +57,8 @@ final class VerdictJudge {
         }
 
         private void judge(Play play, Verdict verdict, int minute, boolean wasAcknowledged) {
-            long lateAfter = play.timeMillis + time.latenessMillisAt(leastMillis);
-            long surelyLateAfter = play.timeMillis + time.latenessMillisAt(time.mostMillis());
+            long lateAfter = time.lateAfter(play.timeMillis, leastMillis);
+            long surelyLateAfter = time.lateAfter(play.timeMillis, time.mostMillis());
             long earlyBefore = play.timeMillis - settings.earliness().toMillis();
             boolean sound = switch (verdict) {
                 case COUNTED ->

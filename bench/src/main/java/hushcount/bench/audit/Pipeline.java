@@ -114,7 +114,7 @@ final class Pipeline implements AutoCloseable {
         rules = new DayRules(
                 DAY,
                 inLedger,
-                Settings.DEFAULT.lateness().toMillis(),
+                Settings.DEFAULT.lateness().limit().toMillis(),
                 Settings.DEFAULT.earliness().toMillis(),
                 0,
                 false,

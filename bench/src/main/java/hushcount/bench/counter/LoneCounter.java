@@ -13,6 +13,7 @@ import hushcount.server.counter.CounterService;
 import hushcount.server.counter.journal.Journal;
 import hushcount.server.identity.Genesis;
 import hushcount.server.peer.Peers;
+import hushcount.server.settings.Lateness;
 import hushcount.server.shuffle.feed.DeltaFeed;
 import hushcount.server.shuffle.outbox.Cursor;
 import hushcount.server.shuffle.outbox.Slice;
@@ -210,7 +211,7 @@ final class LoneCounter implements Peers, DeltaFeed, AutoCloseable {
         List<Day> days = plans.stream()
                 .map(plan -> {
                     boolean closed = plan.day() < Minutes.day(next);
-                    return new Day(plan, Duration.ZERO, Duration.ZERO, closed, closed ? published : null);
+                    return new Day(plan, Lateness.of(Duration.ZERO), Duration.ZERO, closed, closed ? published : null);
                 })
                 .toList();
         return new View(

@@ -10,6 +10,7 @@ import hushcount.formats.Json;
 import hushcount.generator.load.Tally;
 import hushcount.privacy.Parameters;
 import hushcount.server.identity.Role;
+import hushcount.server.settings.Lateness;
 import hushcount.server.settings.Settings;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -31,8 +32,8 @@ class GenerateAndCheckIT {
 
     @Test
     void theProducersTalliesAddUpToTheClustersCounts() throws IOException {
-        Settings noiseless =
-                new Settings(Parameters.DEFAULT.withEpsilon(1e7), Duration.ofMinutes(30), Duration.ofMinutes(5), 0);
+        Settings noiseless = new Settings(
+                Parameters.DEFAULT.withEpsilon(1e7), Lateness.of(Duration.ofMinutes(30)), Duration.ofMinutes(5), 0);
         try (LocalCluster cluster = LocalCluster.temporary()
                 .nodes(1)
                 .settings(noiseless)

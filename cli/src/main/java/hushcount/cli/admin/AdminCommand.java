@@ -19,7 +19,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
-import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +36,7 @@ import tools.jackson.databind.JsonNode;
             TokenCommand.class,
             ConfigCommand.class,
             CatalogueCommand.class,
+            IncidentCommand.class,
             MaintenanceCommand.class,
             RecoverCommand.class,
             UpgradeCommand.class
@@ -195,10 +195,7 @@ public final class AdminCommand {
                             description = "The node that still has a copy.")
                     String survivor)
             throws IOException {
-        for (int shard : shards) {
-            request(new AdminRequest.DeclareLost(shard, survivor));
-            System.out.println("Ledger " + shard + " goes on from the copy on " + survivor + ".");
-        }
+        LastResorts.now(connection).declareLost(shards, survivor);
     }
 
     @Command(
@@ -214,6 +211,11 @@ public final class AdminCommand {
         NodeConfig config = ClusterDirectory.readConfig(node.config());
         try (DirectoryLock _ = DirectoryLock.acquire(folder)) {
             ControllerCopies.requireState(node);
+            try (DeclareDead peers = new DeclareDead(node)) {
+                if (peers.callRoll().controllerLeads()) {
+                    throw new Failure("the controller has a leader, so it is not lost. Start this node again.");
+                }
+            }
             new OfflineOrders(node).note(Instant.now(), config.self().id(), "declare-controller-lost");
             RosterKeeper.declareControllerLost(config, node.roster());
         }
@@ -370,24 +372,7 @@ public final class AdminCommand {
                     boolean noBackup,
             @Mixin AuthorityKey key)
             throws IOException {
-        Api api = connection.api(Role.OPERATOR);
-        LocalDate day = named != null ? named : today(api);
-        AdminRequest order = new AdminRequest.AbandonDay(day);
-        JsonNode answer = noBackup ? key.claimFor(order, connection) : api.admin(order);
-        System.out.println(day + " is abandoned. Counting resumes at "
-                + answer.required("resumes").asString() + ".");
-        if (answer.has("lost_after")) {
-            System.out.println("The releases after " + answer.get("lost_after").asString()
-                    + " are lost, unless a node that had saved them returns.");
-        }
-    }
-
-    private static LocalDate today(Api api) {
-        Instant clock = api.status().clock();
-        if (clock == null) {
-            throw new Failure("the cluster cannot tell the time just now: name the day");
-        }
-        return LocalDate.ofInstant(clock, ZoneOffset.UTC);
+        LastResorts.now(connection).abandon(named, noBackup ? key : null);
     }
 
     @Command(name = "audit", header = "Show who changed what, oldest first.")

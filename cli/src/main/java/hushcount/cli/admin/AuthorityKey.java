@@ -4,10 +4,13 @@ import hushcount.cli.api.Api;
 import hushcount.cli.api.Connection;
 import hushcount.cli.api.Failure;
 import hushcount.cli.setup.ClusterDirectory;
+import hushcount.formats.Json;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.identity.Role;
 import hushcount.server.tls.Certificates;
 import hushcount.server.tls.OwnersProof;
+import hushcount.server.tls.OwnersProof.Challenge;
+import hushcount.server.tls.OwnersProof.Purpose;
 import hushcount.server.view.Progress;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -54,8 +57,26 @@ final class AuthorityKey {
         if (file == null || !isUnknown(connection.api(Role.OPERATOR)) || !Files.exists(file)) {
             return Optional.empty();
         }
-        Api owner = connection.apiWith(OwnersProof.AS_TOKEN + OwnersProof.make(Certificates.readKey(file)));
+        Optional<String> proof = prove(connection, file, Purpose.STAND_IN);
+        if (proof.isEmpty()) {
+            return Optional.empty();
+        }
+        Api owner = connection.apiWith(OwnersProof.AS_TOKEN + proof.get());
         return isUnknown(owner) ? Optional.empty() : Optional.of(owner);
+    }
+
+    /** Signs nothing unless the cluster offers a challenge. */
+    private static Optional<String> prove(Connection connection, Path file, Purpose purpose) throws IOException {
+        Api.Response offer = connection.apiWith("none").read(OwnersProof.CHALLENGE_PATH);
+        if (offer.status() == 409) {
+            return Optional.empty();
+        }
+        if (offer.status() == 404) {
+            throw new Failure(
+                    "the token is not enough, and this node's release cannot check admin/ca.key safely. Check HUSHCOUNT_TOKEN, or upgrade the nodes.");
+        }
+        Challenge challenge = Json.MAPPER.treeToValue(offer.require(), Challenge.class);
+        return Optional.of(OwnersProof.make(Certificates.readKey(file), challenge, purpose));
     }
 
     static boolean isUnknown(Api api) {
@@ -68,7 +89,8 @@ final class AuthorityKey {
         if (file == null) {
             throw Failure.misuse("this takes the cluster's admin/ca.key: give --dir or --key");
         }
-        connection.api(Role.OPERATOR).admin(new AdminRequest.Claim(OwnersProof.make(Certificates.readKey(file))));
+        Api api = connection.api(Role.OPERATOR);
+        prove(connection, file, Purpose.CLAIM).ifPresent(proof -> api.admin(new AdminRequest.Claim(proof)));
         Path dir = connection.dir();
         if (dir != null) {
             new ClusterDirectory(dir).spendPermits();

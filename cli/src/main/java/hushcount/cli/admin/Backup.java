@@ -112,6 +112,10 @@ record Backup(BackupPlace place, BackupFolder backups, Api api) {
         Manifest manifest = folder.manifest()
                 .orElseThrow(
                         () -> new Failure(folder.path() + " has no manifest. Move it elsewhere, and back up again."));
+        if (releases.equals(manifest.wholeReleases())) {
+            lengthen(folder, contents, releases);
+            return true;
+        }
         if (!releases.equals(manifest.releases())) {
             throw new Failure(folder.path() + " holds other releases than the cluster has. Restore the day if the"
                     + " cluster has lost its end. Otherwise move that folder elsewhere, and back up again.");
@@ -119,12 +123,30 @@ record Backup(BackupPlace place, BackupFolder backups, Api api) {
         return mend(folder, contents, manifest);
     }
 
+    /** The longer shards hold the shorter day too, so with the plan last the folder can be restored at any moment. */
+    private void lengthen(DayFolder folder, DayBackups.Contents contents, String releases) throws IOException {
+        Map<String, Checksum> fetched = new TreeMap<>();
+        for (int shard = 0; shard < contents.counterShardsOf(folder.day()); shard++) {
+            if (!contents.givenUpShardsOf(folder.day()).contains(shard)) {
+                fetched.put(nameOf(folder.shard(shard)), fetch(folder.shard(shard)));
+            }
+        }
+        mend(folder, contents, new Manifest(Manifest.VERSION, releases, null, fetched));
+    }
+
     private void add(DayFolder folder, DayBackups.Contents contents, String releases) throws IOException {
         DayFolder draft = new DayFolder(folder.day(), draftOf(folder.path()));
         Directories.deleteTree(draft.path());
         PrivateFiles.createDirectories(draft.path());
         try {
-            mend(draft, contents, new Manifest(Manifest.VERSION, releases, Map.of()));
+            mend(
+                    draft,
+                    contents,
+                    new Manifest(
+                            Manifest.VERSION,
+                            releases,
+                            contents.wholeReleasesByDay().get(folder.day()),
+                            Map.of()));
             Directories.move(draft.path(), folder.path());
         } finally {
             Directories.deleteTree(draft.path());
@@ -159,7 +181,7 @@ record Backup(BackupPlace place, BackupFolder backups, Api api) {
         }
         long parityBytes = longest;
         checksums.put(nameOf(folder.parity()), write(folder.parity(), out -> Parity.write(files, parityBytes, out)));
-        folder.write(new Manifest(Manifest.VERSION, manifest.releases(), checksums));
+        folder.write(new Manifest(Manifest.VERSION, manifest.releases(), manifest.wholeReleases(), checksums));
         if (!lost.isEmpty()) {
             System.err.println(folder.day() + " lacks the counter shards " + lost + ", which were given up.");
         }

@@ -3,6 +3,7 @@ package hushcount.cli.admin;
 import hushcount.cli.api.Api;
 import hushcount.cli.api.CatalogueUpload;
 import hushcount.cli.api.Failure;
+import hushcount.cli.send.CsvOptions;
 import hushcount.cli.send.FieldNames;
 import hushcount.cli.send.Totals;
 import hushcount.server.catalogue.Catalogue;
@@ -15,6 +16,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.ParentCommand;
@@ -35,7 +37,7 @@ final class CatalogueCommand {
             @Parameters(
                             paramLabel = "FILE",
                             description =
-                                    "CSV with a header, NDJSON or JSON, perhaps in gzip. A record has track, and any"
+                                    "CSV with a header, NDJSON or JSON, perhaps in gzip, or Parquet. A record has track, and any"
                                             + " of title, artist, album, label and released. Write two artists as 'Ada; Bo', as a JSON array, or in a record each.")
                     Path file,
             @Option(
@@ -54,17 +56,19 @@ final class CatalogueCommand {
                             names = "--split",
                             paramLabel = "COLUMN=SEPARATOR",
                             description =
-                                    "What stands between several names in one cell, such as 'artist=, '. With nothing after the = no cell is split (default: '; ' in artist, label and released).")
+                                    "What stands between several names in one cell, such as 'artist=, '. [] reads cells such as {Ada} and [Ada] as lists. With nothing after the = no cell is split (default: '; ' in artist, label and released).")
                     @Nullable
                     List<String> separators,
             @Option(
                             names = "--date-format",
                             paramLabel = "PATTERN",
-                            description = "For release dates that do not start with their year, such as M/d/yyyy.")
+                            description =
+                                    "For release dates that do not start with their year, such as M/d/yyyy or 'M/d/yy from 1940'.")
                     @Nullable
                     String dateFormat,
             @Option(names = "--keep-spaces", description = "Spaces around a track's id are part of it.")
-                    boolean keepsSpaces)
+                    boolean keepsSpaces,
+            @Mixin CsvOptions csv)
             throws IOException {
         Map<String, String> query = new LinkedHashMap<>(FieldNames.parse(names == null ? List.of() : names));
         if (field != null) {
@@ -85,6 +89,7 @@ final class CatalogueCommand {
         if (keepsSpaces) {
             query.put("_keep_spaces", "true");
         }
+        csv.forQuery().ifPresent(habits -> query.put("_csv", habits));
         print(CatalogueUpload.send(api(), file, query));
     }
 

@@ -1,5 +1,6 @@
 package hushcount.cli.admin;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import hushcount.cli.api.Failure;
 import hushcount.cli.setup.PrivateFiles;
 import hushcount.formats.Json;
@@ -13,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 
 /** One day in a folder of backups. */
@@ -25,9 +27,17 @@ record DayFolder(LocalDate day, Path path) {
      * Lets a backup find damage without the key that opens the files. Days of stored formats 1 and 2 have none.
      *
      * @param releases the cluster's fingerprint of the day
+     * @param wholeReleases if the day was cut back, its fingerprint once its end has returned
      * @param files by name, of the bytes as they came from the cluster, and of their parity
      */
-    record Manifest(int version, String releases, Map<String, Checksum> files) {
+    record Manifest(
+            int version,
+            String releases,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            String wholeReleases,
+
+            Map<String, Checksum> files) {
         static final int VERSION = 1;
 
         boolean vouchesFor(Path file) {

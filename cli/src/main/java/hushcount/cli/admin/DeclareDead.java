@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListSet;
 import javax.net.ssl.SSLContext;
@@ -97,7 +98,11 @@ final class DeclareDead implements AutoCloseable {
                 nodes.keySet().stream().filter(node -> !dead.contains(node)).toList();
         Deadline deadline = Deadline.after(patience);
         for (boolean first = true; ; first = false) {
-            Set<String> alive = ask(dead, PeerMethod.ROSTER, roster.version()).keySet();
+            Set<String> alive =
+                    new TreeSet<>(ask(dead, PeerMethod.ROSTER, roster.version(), first ? FOR_FIRST_ANSWER : FOR_ANSWER)
+                            .keySet());
+            // A node that turns this folder's certificate away runs too.
+            dead.stream().filter(rejecting::contains).forEach(alive::add);
             if (!alive.isEmpty()) {
                 throw new Failure(String.join(", ", alive) + " answers, and so is not dead");
             }

@@ -6,8 +6,6 @@ import hushcount.cli.admin.WayOut.Name;
 import hushcount.cli.api.Api;
 import hushcount.cli.api.Deadline;
 import hushcount.cli.api.Failure;
-import hushcount.formats.Json;
-import hushcount.server.admin.AdminRequest;
 import hushcount.server.admin.Status;
 import hushcount.server.admin.Trouble;
 import hushcount.server.admin.Trouble.Kind;
@@ -119,7 +117,7 @@ final class RecoverCommand implements Callable<Integer> {
             }
             if (status.needsStoreTakeover() && status.withheld() == null) {
                 boolean isLastStep = offered.isEmpty();
-                offered.add(ways.intoStore(status));
+                offered.add(ways.intoStore());
                 if (isLastStep) {
                     offered.add(WaysOut.REHEARSAL);
                 }
@@ -137,7 +135,7 @@ final class RecoverCommand implements Callable<Integer> {
                 case REHEARSAL -> {
                     return 0;
                 }
-                case FINALIZE_UPGRADE -> {}
+
                 case TAKE_OVER_STORE -> mayBeShutOut = false;
                 case RESTORE -> {
                     restored.add(Objects.requireNonNull(unrestored).argument());
@@ -226,7 +224,7 @@ final class RecoverCommand implements Callable<Integer> {
                 && !deadline.passed()) {
             Deadline.sleep(AdminCommand.POLL_PAUSE);
         }
-        return ask(api);
+        return LastResorts.troubleOf(api);
     }
 
     private static Trouble awaitChange(Api api, Trouble before) {
@@ -234,7 +232,7 @@ final class RecoverCommand implements Callable<Integer> {
         Trouble now = examine(api);
         while (isUnderWay(before, now) && !deadline.passed()) {
             Deadline.sleep(AdminCommand.POLL_PAUSE);
-            now = ask(api);
+            now = LastResorts.troubleOf(api);
         }
         if (now.equals(before)) {
             throw new Failure(
@@ -246,10 +244,6 @@ final class RecoverCommand implements Callable<Integer> {
     /** A cluster that goes on first asks its store, which takes a moment. */
     static boolean isUnderWay(Trouble before, Trouble now) {
         return now.equals(before) || now.kind() == Kind.DELAYED || now.kind() == Kind.AWAITS_STORE;
-    }
-
-    private static Trouble ask(Api api) {
-        return Json.MAPPER.treeToValue(api.admin(new AdminRequest.ShowTrouble()), Trouble.class);
     }
 
     private static String account(Trouble trouble, Status status) {

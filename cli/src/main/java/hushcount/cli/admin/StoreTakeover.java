@@ -17,10 +17,8 @@ record StoreTakeover(Api api) {
     private static final Duration FOR_CLAIM = Duration.ofMinutes(1);
 
     void run() {
+        awaitFirstLook();
         Status seen = await(FOR_FIRST_LOOK, Status::needsStoreTakeover);
-        if (seen.problems().contains(Status.STORE_AWAITS_UPGRADE)) {
-            throw new Failure("run 'hushcount admin upgrade finalize' first, since these folders are from before that");
-        }
         Integer other = seen.otherStoreWriter();
         if (other == null) {
             throw new Failure(
@@ -35,15 +33,24 @@ record StoreTakeover(Api api) {
 
     /** For a cluster whose halt has just ended, and which has yet to find out whose the folder is. */
     Status awaitFirstLook() {
-        return await(FOR_FIRST_LOOK, status -> status.needsStoreTakeover() || status.backedUpMinute() != null);
+        // Before its first release, a cluster that has the folder shows no sign of that.
+        return await(
+                api.status().publishedMinute() == null ? FOR_FIRST_LOOK : FOR_CLAIM,
+                status -> status.needsStoreTakeover()
+                        || status.backedUpMinute() != null
+                        || status.problems().stream().anyMatch(problem -> problem.startsWith(Status.STORE_IS_BEHIND)));
     }
 
     /** Runs a revocation, and then fails if the next recovery would undo it. */
     void requireBackupOf(Parts.Work revocation) throws IOException {
         // First, since the revoked token may be this command's own.
-        boolean isUnsaved = api.status().needsStoreTakeover();
+        Status before = api.status();
         revocation.run();
-        if (isUnsaved) {
+        if (before.problems().contains(Status.NO_BACKUP_WHILE_HALTED)) {
+            throw new Failure(
+                    "that holds now, but a recovery would undo it, since nothing is backed up until the halt ends. Run 'hushcount admin recover'.");
+        }
+        if (before.needsStoreTakeover()) {
             throw new Failure(
                     "that holds now, but a recovery would undo it, since nothing is backed up. Unless this is a rehearsal, run 'hushcount admin take-over-store'.");
         }

@@ -25,7 +25,7 @@ record WayOut(Name name, String command, String condition, String cost, Parts.Wo
         ADD_NODE,
         GIVE_UP,
         GIVE_UP_DAYS,
-        FINALIZE_UPGRADE,
+
         TAKE_OVER_STORE,
         REHEARSAL;
 

@@ -54,13 +54,14 @@ record WaysOut(
         String gone = String.join(", ", trouble.nodes()) + " cannot be brought back, which would lose nothing.";
         return switch (trouble.kind()) {
             case NONE -> List.of();
-            case UNCLAIMED -> restoreOr(backup, firstStart(), withoutBackup());
-            case EMPTIED -> restoreSettingsOr(backup, withoutBackup());
-            case BEGUN_BEFORE -> restoreSettingsOr(backup, abandonLostDaysOr(status));
+            case UNCLAIMED -> restoreOr(backup, firstStart(), withoutBackup(trouble));
+            case EMPTIED -> restoreSettingsOr(backup, withoutBackup(trouble));
+            case BEGUN_BEFORE -> restoreSettingsOr(backup, abandonLostDaysOr(trouble, status));
             case UNBEGUN ->
                 restoreSettingsOr(
                         backup,
                         abandonLostDaysOr(
+                                trouble,
                                 status,
                                 new WayOut(
                                         Name.BEGIN,
@@ -71,14 +72,16 @@ record WaysOut(
             case COPIED ->
                 restoreSettingsOr(
                         backup,
-                        abandon("The folders may be old, and no silent node of the controller has its original."),
+                        abandon(
+                                trouble,
+                                "The folders may be old, and no silent node of the controller has its original."),
                         new WayOut(
                                 Name.DECLARE_MOVED,
                                 "declare-moved",
                                 "You copied the folders of stopped nodes, and the originals have not run since and never will.",
                                 SECOND_BUDGET,
                                 admin::declareMoved));
-            case DAY_SPOILED, ROLLED_BACK -> restoreSettingsOr(backup, abandon(NO_OTHER_WAY));
+            case DAY_SPOILED, ROLLED_BACK -> restoreSettingsOr(backup, abandon(trouble, NO_OTHER_WAY));
             case AWAITS_STORE ->
                 List.of(new WayOut(
                         Name.SKIP_STORE_CHECK,
@@ -87,9 +90,9 @@ record WaysOut(
                         SECOND_BUDGET,
                         admin::skipStoreCheck));
             case AWAITS_SILENT_NODES -> List.of(declareDead(trouble.nodes()));
-            case LEDGER_WITH_ONE_COPY -> List.of(declareLost(trouble.survivors(), gone), abandon(gone));
-            case SHARD_WITH_NO_COPY -> List.of(abandon(gone));
-            case DELAYED -> List.of(abandon("The remedy above has failed."));
+            case LEDGER_WITH_ONE_COPY -> List.of(declareLost(trouble, gone), abandon(trouble, gone));
+            case SHARD_WITH_NO_COPY -> List.of(abandon(trouble, gone));
+            case DELAYED -> List.of(abandon(trouble, "The remedy above has failed."));
             case LOST_RELEASES ->
                 restoreOr(
                         backup,
@@ -125,22 +128,13 @@ record WaysOut(
     }
 
     /** For a cluster that {@link Status#needsStoreTakeover}. */
-    WayOut intoStore(Status status) {
-        String isReal =
-                "This is no rehearsal: the cluster that has written to the store's folder is gone, or was put back to this one.";
-        return status.otherStoreWriter() == null
-                ? new WayOut(
-                        Name.FINALIZE_UPGRADE,
-                        "upgrade finalize",
-                        isReal,
-                        "The old release can never run on these folders again.",
-                        () -> new UpgradeCommand(admin).finalizeUpgrade(FOR_NODES))
-                : new WayOut(
-                        Name.TAKE_OVER_STORE,
-                        "take-over-store",
-                        isReal,
-                        "Nothing. But if that cluster still runs, its backups end.",
-                        admin::takeOverStore);
+    WayOut intoStore() {
+        return new WayOut(
+                Name.TAKE_OVER_STORE,
+                "take-over-store",
+                "This is no rehearsal: the cluster that has written to the store's folder is gone, or was put back to this one.",
+                "Nothing. But if that cluster still runs, its backups end.",
+                admin::takeOverStore);
     }
 
     WayOut declareDead(List<String> silent) {
@@ -173,7 +167,7 @@ record WaysOut(
     }
 
     /** A cluster that waits to begin withholds the minute at which it was started. */
-    private WayOut[] abandonLostDaysOr(Status status, WayOut... others) {
+    private WayOut[] abandonLostDaysOr(Trouble trouble, Status status, WayOut... others) {
         Instant clock = status.clock();
         Stream<WayOut> sparingToday = Stream.ofNullable(status.withheld())
                 .map(withheld -> LocalDate.ofInstant(withheld.minute(), ZoneOffset.UTC))
@@ -183,10 +177,12 @@ record WaysOut(
                         "abandon-day " + day,
                         "The lost cluster did not run after " + day + ", by UTC.",
                         SECOND_BUDGET,
-                        () -> admin.abandonDay(day, false, key)));
+                        () -> answering(trouble).abandon(day, null)));
         return before(
                         others,
-                        Stream.concat(Stream.of(abandon("The lost cluster may have run today, by UTC.")), sparingToday))
+                        Stream.concat(
+                                Stream.of(abandon(trouble, "The lost cluster may have run today, by UTC.")),
+                                sparingToday))
                 .toArray(WayOut[]::new);
     }
 
@@ -212,30 +208,38 @@ record WaysOut(
                 () -> admin.begin(true, key));
     }
 
-    private WayOut withoutBackup() {
+    private WayOut withoutBackup(Trouble trouble) {
         return new WayOut(
                 Name.NO_BACKUP,
                 "abandon-day --no-backup",
                 "The earlier cluster is lost, and has no backup. If it has, name it with --backup.",
                 "All earlier days, and today until midnight UTC. The first settings and tokens hold again, also revoked ones.",
-                () -> admin.abandonDay(null, true, key));
+                () -> answering(trouble).abandon(null, key));
     }
 
-    private WayOut abandon(String condition) {
+    private WayOut abandon(Trouble trouble, String condition) {
         return new WayOut(
-                Name.ABANDON_DAY, "abandon-day", condition, REST_OF_DAY, () -> admin.abandonDay(null, false, key));
+                Name.ABANDON_DAY,
+                "abandon-day",
+                condition,
+                REST_OF_DAY,
+                () -> answering(trouble).abandon(null, null));
     }
 
     /** One survivor at a time, as the order by hand is. */
-    private WayOut declareLost(Map<String, List<Integer>> survivors, String condition) {
-        Map.Entry<String, List<Integer>> first = new TreeMap<>(survivors).firstEntry();
+    private WayOut declareLost(Trouble trouble, String condition) {
+        Map.Entry<String, List<Integer>> first = new TreeMap<>(trouble.survivors()).firstEntry();
         String shards = first.getValue().stream().map(String::valueOf).collect(Collectors.joining(","));
         return new WayOut(
                 Name.DECLARE_LOST,
                 "declare-lost --shard " + shards + " --survivor " + first.getKey(),
                 condition,
                 "Events that were acknowledged since the last release may be lost. Have producers send them again, which counts none twice.",
-                () -> admin.declareLost(first.getValue(), first.getKey()));
+                () -> answering(trouble).declareLost(first.getValue(), first.getKey()));
+    }
+
+    private LastResorts answering(Trouble trouble) {
+        return new LastResorts(admin.connection, trouble);
     }
 
     private Path requireNode() {

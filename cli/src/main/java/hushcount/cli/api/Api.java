@@ -28,6 +28,7 @@ import java.nio.file.Path;
 import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -258,10 +259,7 @@ public final class Api {
         Deadline deadline = Deadline.after(ADMIN_PATIENCE);
         while (true) {
             Response drawn = whole(patiently(Ticket.PATH, request(), ADMIN_PATIENCE));
-            // Release 4 lacks the route, and the others give no ticket while it may run.
-            if (drawn.status() != 404 && drawn.require().hasNonNull("ticket")) {
-                request.setHeader(Ticket.HEADER, drawn.json().required("ticket").asString());
-            }
+            request.setHeader(Ticket.HEADER, drawn.require().required("ticket").asString());
             Response answer = whole(patiently(path, request, ADMIN_PATIENCE));
             if (answer.status() != Ticket.STALE || deadline.passed()) {
                 return answer;
@@ -270,12 +268,13 @@ public final class Api {
         }
     }
 
-    /** One step of a sign-on, at any node. */
-    public JsonNode signOn(String step, Map<String, String> parameters) {
+    /** One step of a sign-on, at any node. Each try reaches the provider, so tries are at least the pause apart. */
+    public JsonNode signOn(String step, Map<String, String> parameters, Duration pause) {
         HttpRequest.Builder request = request()
                 .header("Hushcount-Sign-On", withQuery("", parameters).replaceFirst("^\\?", ""))
                 .POST(BodyPublishers.noBody());
-        return whole(patiently("/v1/sign-on/" + step, request, READ_PATIENCE)).require();
+        return whole(patiently("/v1/sign-on/" + step, request, READ_PATIENCE, pause))
+                .require();
     }
 
     /** Posts a file, and waits out a failover like {@link #admin}. */
@@ -318,16 +317,21 @@ public final class Api {
     }
 
     private HttpResponse<InputStream> patiently(String path, HttpRequest.Builder request, Duration patience) {
+        return patiently(path, request, patience, RETRY_PAUSE);
+    }
+
+    private HttpResponse<InputStream> patiently(
+            String path, HttpRequest.Builder request, Duration patience, Duration leastPause) {
         Deadline deadline = Deadline.after(patience);
         while (true) {
-            Duration pause = RETRY_PAUSE;
+            Duration pause = leastPause;
             try {
                 HttpResponse<InputStream> response = exchange(path, request, true);
                 if (!asksToRetry(response.statusCode()) || deadline.passed()) {
                     return response;
                 }
                 whole(response);
-                pause = pauseAfter(response);
+                pause = Collections.max(List.of(leastPause, pauseAfter(response)));
             } catch (Failure e) {
                 // With no node running at all there is no cause, and no failover to wait for.
                 if (!e.mayPass() || e.getCause() == null || deadline.passed()) {

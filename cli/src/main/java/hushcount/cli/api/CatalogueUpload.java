@@ -1,16 +1,21 @@
 package hushcount.cli.api;
 
+import hushcount.formats.input.BadInputException;
+import hushcount.formats.input.parquet.ParquetLines;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.zip.GZIPOutputStream;
 import tools.jackson.databind.JsonNode;
 
 /** Replaces a cluster's catalogue. The node reads the file, so there is one parser for commands and for HTTP. */
 public final class CatalogueUpload {
     public static final String PATH = "/v1/catalogue";
+    private static final int BUFFER_BYTES = 1 << 16;
     private static final byte[] GZIP = {0x1f, (byte) 0x8b};
 
     private CatalogueUpload() {}
@@ -20,11 +25,30 @@ public final class CatalogueUpload {
         if (!Files.isRegularFile(file)) {
             throw new Failure(file + " is not a file");
         }
+        if (ParquetLines.isParquet(file)) {
+            return sendParquet(operator, file, query);
+        }
         try (InputStream in = Files.newInputStream(file)) {
             String encoding = Arrays.equals(in.readNBytes(GZIP.length), GZIP) ? "gzip" : "identity";
             JsonNode stored = operator.order(Api.withQuery(PATH, query), file, Map.of("Content-Encoding", encoding));
             stored.path("warnings").forEach(warning -> System.err.println(warning.asString()));
             return stored;
+        }
+    }
+
+    /** A node reads a body as it comes, and Parquet is read from its end. The upload may be repeated, so it needs a file. */
+    private static JsonNode sendParquet(Api operator, Path file, Map<String, String> query) throws IOException {
+        Path lines = Files.createTempFile("hushcount-", ".ndjson.gz");
+        try {
+            try (InputStream in = ParquetLines.open(file);
+                    OutputStream out = new GZIPOutputStream(Files.newOutputStream(lines), BUFFER_BYTES)) {
+                in.transferTo(out);
+            } catch (BadInputException e) {
+                throw new Failure(file.toString(), e);
+            }
+            return send(operator, lines, query);
+        } finally {
+            Files.delete(lines);
         }
     }
 }

@@ -118,7 +118,7 @@ public final class Kafka {
         ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
         ConfigEntry policy = join(admin.describeConfigs(List.of(resource)).all().thenApply(all -> all.get(resource)))
                 .get(TopicConfig.CLEANUP_POLICY_CONFIG);
-        return policy != null && policy.value().contains(TopicConfig.CLEANUP_POLICY_COMPACT);
+        return policy != null && String.valueOf(policy.value()).contains(TopicConfig.CLEANUP_POLICY_COMPACT);
     }
 
     public static String clusterId(Admin admin) {

@@ -45,11 +45,16 @@ public final class TrainCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        // The launcher names the file after the program and the JDK that it fits.
-        Path cache = Path.of(Objects.requireNonNull(System.getProperty("hushcount.node.cache"), "the cache's name"));
+        Path cache = NodeJvm.cache().orElseThrow();
         Path folder = Objects.requireNonNull(cache.getParent());
         if (!Files.isWritable(folder)) {
             throw new Failure("cannot write to " + folder + ": run this as the user who installed hushcount");
+        }
+        // A node cannot record for a new cache while it uses an old one.
+        for (Path file : Directories.list(folder)) {
+            if (file.toString().endsWith(".aot")) {
+                Files.delete(file);
+            }
         }
         Path draft = folder.resolve("node.draft");
         try (LocalCluster cluster = LocalCluster.temporary()
@@ -74,11 +79,7 @@ public final class TrainCommand implements Callable<Integer> {
                             "-XX:+UnlockDiagnosticVMOptions",
                             "-XX:-AOTAdapterCaching")));
         }
-        for (Path file : Directories.list(folder)) {
-            if (file.toString().endsWith(".aot")) {
-                Files.delete(file);
-            }
-        }
+
         Directories.sync(draft);
         Directories.move(draft, cache);
         System.out.println("Nodes that start from now on use " + cache + ".");

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -117,7 +118,7 @@ final class QuestionOptions {
         try {
             try (InputStream in = new FileSource(source).open();
                     CatalogueWriter writer = new CatalogueWriter(file, mainKey.getFirst())) {
-                new CatalogueInput(mainKey.getFirst(), details, Map.of(), Map.of(), null, false)
+                new CatalogueInput(mainKey.getFirst(), details, Map.of(), Map.of(), null, false, Set.of())
                         .copy(in, writer)
                         .forEach(System.err::println);
                 writer.finish();

@@ -43,6 +43,7 @@ public record Answer(
         UNWATCHED("the watch list did not count in this period, or not equally long in two that are compared."),
         DELAYED(
                 "many events arrived late and count in another period than their own, so a rise or fall may be the feed's."),
+        INCOMPLETE("events of this time were lost on their way, so the truth is higher by an unknown amount."),
         UNKNOWN(
                 "a key is not listed and so not published, a sum's keys share events, or an estimate could be several times off."),
         ROSE("at most 1 in 20 of the rows that rose or fell is expected to be chance."),
@@ -114,15 +115,19 @@ public record Answer(
         long high = row.required(ends + "high").asLong();
         Watch watch = Watch.of(row);
         if (watch != null && watch.crossesMidnight()) {
-            // At worst, every listener is in both days' counts.
-            low = Math.min(low, Math.ceilDiv(low, 2));
+            // At worst, every listener is in both days' counts. Only rows of days from 6.0.0 on allow for that
+            // themselves.
+            low = Math.min(low, Math.ceilDiv(2 * figure.asLong() - high, 2));
         }
         // The mark is about one key's total today. A longer period has its own interval to go by.
         boolean unconfirmed = isSet(row, "unconfirmed") && prefix.isEmpty();
         double reach = Math.max(high - figure.asDouble(), figure.asDouble() - low) / figure.asDouble();
-        boolean unbounded = saturated || isSet(row, "listed_only");
+        boolean incomplete = isSet(row, prefix + "incomplete");
+        boolean unbounded = incomplete || saturated || isSet(row, "listed_only");
         Quality quality;
-        if (isSet(row, "delayed")) {
+        if (incomplete) {
+            quality = Quality.INCOMPLETE;
+        } else if (isSet(row, "delayed")) {
             quality = Quality.DELAYED;
         } else if (unconfirmed || low <= 0) {
             quality = Quality.NOISE;
@@ -136,6 +141,9 @@ public record Answer(
 
     private static Answer ofMover(JsonNode row) {
         JsonNode movement = row.path("movement");
+        if (isSet(row, "incomplete")) {
+            return new Answer(movement, null, null, Quality.INCOMPLETE, Watch.of(row));
+        }
         Quality quality;
         if (isSet(row, "delayed")) {
             quality = Quality.DELAYED;

@@ -1,7 +1,9 @@
 package hushcount.cli.read;
 
 import hushcount.cli.api.Api;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Stream;
 import picocli.CommandLine.Option;
@@ -43,6 +45,34 @@ final class Display {
                 api,
                 api.query(formatted(Question.about(List.of())).at(path), request),
                 new Asked(shared, types, request.has("group_by")));
+    }
+
+    /** @param over the fields in which the denominator differs */
+    void printRatio(Api api, Question numerator, Map<String, String> over) {
+        Map<String, String> parameters = new LinkedHashMap<>(numerator.parameters());
+        over.forEach((field, value) -> parameters.put("over." + field, value));
+        Api.Response response = api.read(formatted(new Question(parameters)).at("/v1/ratio"));
+        if (format != Format.TABLE) {
+            System.out.print(response.text());
+            return;
+        }
+        JsonNode row = response.require();
+        EarlierRelease.noteOn(response.headers()).ifPresent(System.err::println);
+        if (row.hasNonNull("withheld")) {
+            System.out.println("No ratio. " + row.get("withheld").asString());
+            return;
+        }
+        System.out.printf(
+                Locale.ROOT,
+                "%.1f%% (95%% interval: %.1f%% to %.1f%%), from %,d over %,d events%n",
+                100 * row.required("ratio").asDouble(),
+                100 * row.required("ratio_low").asDouble(),
+                100 * row.required("ratio_high").asDouble(),
+                row.required("numerator").asLong(),
+                row.required("denominator").asLong());
+        Stream.of(Answer.Quality.values())
+                .filter(mark -> row.path(mark.word()).asBoolean(false))
+                .forEach(mark -> System.err.println(mark.explained()));
     }
 
     private Question formatted(Question question) {

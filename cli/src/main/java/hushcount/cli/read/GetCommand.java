@@ -37,6 +37,7 @@ import tools.jackson.databind.node.ObjectNode;
             "  hushcount get track=trk:77 region=US",
             "  hushcount get track=trk:77 region=US --day 2026-03-06 --step 1h",
             "  hushcount get track=trk:77 region=US --from 2026-03-02 --per 1d --zone America/New_York",
+            "  hushcount get track=trk:77 type=skip --over type=play --since 7d",
             "  hushcount get 'artist=The Lanterns' region=US --group-by album",
             "  hushcount get 'album=Low Tide' --with 'High Noon' --first 48h --per 1h",
             "  hushcount get --catalogue tracks.csv --key track --group-by album",
@@ -72,6 +73,12 @@ public final class GetCommand implements Callable<Integer> {
             description = "Compare --since's period with the one this much earlier, such as 7d, and rank what moved.")
     @Nullable
     String against;
+
+    @Option(
+            names = "--over",
+            paramLabel = "FIELD=VALUE",
+            description = "Divide by the same key with this value in a field, and give the ratio's interval.")
+    List<String> over = new ArrayList<>();
 
     @Option(names = "--day", paramLabel = "DAY", description = "A row for each published minute of this day.")
     @Nullable
@@ -152,6 +159,10 @@ public final class GetCommand implements Callable<Integer> {
         if (against != null && since == null) {
             throw Failure.misuse("--against needs --since, such as --since 7d --against 7d");
         }
+        if (!over.isEmpty()
+                && (series || file != null || comparison != null || against != null || sumOnly || !groupBy.isEmpty())) {
+            throw Failure.misuse("--over divides one figure by another, and takes only --minute, --since and --zone");
+        }
         Api api = connection.api(Role.ANALYST);
         if (comparison != null) {
             if (file != null || !groupBy.isEmpty()) {
@@ -169,7 +180,11 @@ public final class GetCommand implements Callable<Integer> {
         for (Map.Entry<String, String> option : options().entrySet()) {
             question = question.with(option.getKey(), option.getValue());
         }
-        display.print(api, path, question);
+        if (over.isEmpty()) {
+            display.print(api, path, question);
+        } else {
+            display.printRatio(api, question, Question.about(over).parameters());
+        }
         return 0;
     }
 

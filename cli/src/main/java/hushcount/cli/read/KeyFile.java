@@ -2,6 +2,7 @@ package hushcount.cli.read;
 
 import hushcount.cli.api.Api;
 import hushcount.cli.api.Failure;
+import hushcount.cli.send.CsvOptions;
 import hushcount.cli.send.FieldNames;
 import hushcount.cli.send.FileSource;
 import hushcount.cli.send.Totals;
@@ -31,14 +32,14 @@ import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** An analyst's own file of keys. */
-final class KeyFile {
+final class KeyFile extends CsvOptions {
     private static final int MOST_KEYS = 250_000;
 
     @Option(
             names = "--catalogue",
             paramLabel = "FILE",
             required = true,
-            description = "CSV with a header, NDJSON or JSON: a record for each key, up to 250,000.")
+            description = "CSV with a header, NDJSON, JSON or Parquet: a record for each key, up to 250,000.")
     Path file = Path.of("");
 
     @Option(
@@ -102,7 +103,11 @@ final class KeyFile {
             optional.add(item);
         }
         EventLayout layout = EventLayout.ofFields(
-                read, optional, renamed, field -> RowLayout.fieldColumn(field).name());
+                        read,
+                        optional,
+                        renamed,
+                        field -> RowLayout.fieldColumn(field).name())
+                .withHabits(habits());
         Consumer<KeyRecords> check = record -> AmbiguousKeys.refuseJoinedCells(record, read, joinable, item);
         List<String> labels =
                 columns.stream().filter(column -> !keyFields.contains(column)).toList();

@@ -51,7 +51,7 @@ public final class LoginCommand implements Callable<Integer> {
         if (client != null) {
             parameters.put("client", client);
         }
-        JsonNode request = api.signOn("start-device", parameters);
+        JsonNode request = api.signOn("start-device", parameters, Duration.ofSeconds(1));
         String address = request.path("verification_uri_complete")
                 .asString(request.required("verification_uri").asString());
         System.err.println(Table.printable("Open " + address + " and confirm the code "
@@ -63,7 +63,7 @@ public final class LoginCommand implements Callable<Integer> {
         // The provider ends this with a refusal once the code has expired.
         do {
             Deadline.sleep(Duration.ofSeconds(seconds));
-            answer = api.signOn("finish-device", parameters);
+            answer = api.signOn("finish-device", parameters, Duration.ofSeconds(seconds));
             seconds += answer.path("slow_down").asBoolean(false) ? POLL_SECONDS : 0;
         } while (answer.has("pending"));
         System.err.println("Signed in. The token works for "

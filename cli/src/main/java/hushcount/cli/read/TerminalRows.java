@@ -22,7 +22,7 @@ public record TerminalRows(List<JsonNode> rows, boolean listeners) {
     private static final List<String> NAMES = List.of("title", "artist");
     /** The columns that an {@link Answer} sums up. */
     private static final Pattern FIGURES = Pattern.compile(
-            "count|change|(change_)?(stddev|low|high|estimate(_low|_high)?|refused_percent|saturated)"
+            "count|change|(change_)?(stddev|low|high|estimate(_low|_high)?|refused_percent|saturated|incomplete)"
                     + "|movement(_low|_high)?|moved|listed(_only)?|unconfirmed|delayed(_as_of)?|counted_until|(earlier_)?watched_minutes");
 
     Table table() {

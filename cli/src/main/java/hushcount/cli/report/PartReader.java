@@ -63,7 +63,8 @@ final class PartReader {
         Answer movement = days.areOver() ? movement() : null;
         List<Section> sections = new ArrayList<>(sections(Report.DAY, byDay()));
         boolean ownArtists = subject.keySet().equals(Set.of(LABEL, TYPE))
-                && rollupsOfOwnType(Set.of(ARTIST)).anyMatch(rollup -> rollup.countsListeners() == listeners);
+                && rollupsOfOwnType(Set.of(ARTIST)).anyMatch(rollup -> rollup.countsListeners() == listeners)
+                && !hasScope();
         if (ownArtists) {
             sections.addAll(sections(ARTIST, artistsByTheirRollup()));
         }
@@ -163,6 +164,11 @@ final class PartReader {
                 .filter(rollup -> rollup.type().equals(subject.get(TYPE)));
     }
 
+    /** A token with a scope sees no row of the artists' rollup. */
+    private boolean hasScope() {
+        return api.read("/v1/catalogue").require().has("where");
+    }
+
     /** A label's rollup cannot be divided. So its tracks name its artists, and each is read from the artists' rollup. */
     private List<Line> artistsByTheirRollup() {
         Api.Response named =
@@ -174,7 +180,7 @@ final class PartReader {
         return largestFirst(artists.isEmpty() ? List.of() : answerable(artists));
     }
 
-    /** One artist who is refused, such as one whom a scope hides, refuses the whole look-up. Halving finds the others. */
+    /** One artist who is refused, such as one whom a day's catalogue lacked, refuses the whole look-up. Halving finds the others. */
     private List<Line> answerable(List<Map<String, String>> artists) {
         Api.Response answer = overAllDays("/v1/counts", artists, List.of(ARTIST));
         if (artists.size() == 1 || !UNANSWERABLE.contains(answer.status())) {

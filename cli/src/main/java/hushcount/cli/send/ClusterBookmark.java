@@ -46,7 +46,7 @@ final class ClusterBookmark implements Bookmark, AutoCloseable {
                 Json.MAPPER.treeToValue(answer.require(), Places.class).places();
         Map<Integer, Long> offsets = new HashMap<>();
         places.stream()
-                .filter(place -> place.log().equals(topic.id()))
+                .filter(place -> topic.mayHaveBeen(place.log()))
                 .forEach(place -> offsets.put(place.partition(), place.offset()));
         return places.isEmpty() ? Optional.empty() : Optional.of(offsets);
     }

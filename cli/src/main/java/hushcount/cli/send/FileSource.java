@@ -5,6 +5,7 @@ import hushcount.formats.input.EventReader;
 import hushcount.formats.input.GzipInput;
 import hushcount.formats.input.ParsedEvent;
 import hushcount.formats.input.UnseenNames;
+import hushcount.formats.input.parquet.ParquetLines;
 import java.io.BufferedInputStream;
 import java.io.FileInputStream;
 import java.io.IOException;
@@ -12,8 +13,9 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 
-/** A file of events, or standard input for the name "-". Either may be compressed with gzip. */
+/** A file of events, or standard input for the name "-". Either may be compressed with gzip, and a file may be Parquet. */
 public record FileSource(Path file) {
     private static final int BUFFER_BYTES = 1 << 16;
     private static final byte[] GZIP_MAGIC = {0x1f, (byte) 0x8b};
@@ -34,9 +36,10 @@ public record FileSource(Path file) {
     public void sendTo(Destination destination, RowRules rules) {
         Row row = new Row(rules.fields());
         String name = isStandardInput() ? "stdin" : file.toString();
-        try (InputStream in = openAfter(destination);
+        try (InputStream in = openAfter(destination, rules.namesEverRead());
                 PipeInput pipe = new PipeInput(in, destination)) {
-            EventReader reader = EventReader.open(pipe, rules.format(), rules.layout(row.fields()), pipe);
+            EventReader.Format format = in instanceof ParquetLines ? EventReader.Format.NDJSON : rules.format();
+            EventReader reader = EventReader.open(pipe, format, rules.layout(row.fields()), pipe);
             if (rules.followsCluster()) {
                 reader.allowAbsentFields();
             }
@@ -66,16 +69,22 @@ public record FileSource(Path file) {
         }
     }
 
-    /** The content, inflated if need be. */
+    /** The content, inflated if need be. Parquet comes as NDJSON. */
     public InputStream open() throws IOException {
+        return open(List.of());
+    }
+
+    private InputStream open(List<String> namesRead) throws IOException {
         requireReadable();
-        return inflated(openRaw());
+        return !isStandardInput() && ParquetLines.isParquet(file)
+                ? ParquetLines.open(file, namesRead)
+                : inflated(openRaw());
     }
 
     /** The rows of earlier files must not wait for a pipe's first bytes. */
-    private InputStream openAfter(Destination earlierRows) throws IOException {
+    private InputStream openAfter(Destination earlierRows, List<String> namesRead) throws IOException {
         var _ = earlierRows.flush();
-        return open();
+        return open(namesRead);
     }
 
     private InputStream openRaw() throws IOException {

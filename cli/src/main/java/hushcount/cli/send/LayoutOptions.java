@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** What format the input has, and how it names its fields and writes its times. */
@@ -74,6 +75,9 @@ public final class LayoutOptions {
                     "For CSV in which no cell holds a line end: a stray quote then costs only its line, and holds up no pipe.")
     boolean oneLineRows;
 
+    @Mixin
+    CsvOptions csv = new CsvOptions();
+
     /** Names the fields that the options map although events do not need them, if there are any. */
     Optional<String> describeUnneeded(List<String> keyFields) {
         List<String> needed = Stream.concat(Stream.of("event_id", "user", "time"), keyFields.stream())
@@ -111,7 +115,8 @@ public final class LayoutOptions {
                             Conditions.parse(conditions),
                             TimeFormat.fromOptions(unit, zone, pattern),
                             readIds && !idsFromContent)
-                    .withOneLineRows(oneLineRows);
+                    .withOneLineRows(oneLineRows)
+                    .withHabits(csv.habits());
         } catch (IllegalArgumentException e) {
             throw Failure.misuse("--time-format: " + Failure.describe(e));
         }

@@ -3,6 +3,7 @@ package hushcount.cli.send;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import hushcount.cli.api.Failure;
+import hushcount.formats.input.AlteredIds;
 import hushcount.formats.input.EventLayout;
 import hushcount.formats.input.EventReader;
 import hushcount.formats.input.ParsedEvent;
@@ -24,6 +25,7 @@ public final class RowRules {
     private final boolean followsCluster;
     private final Supplier<List<String>> needed;
     private final IntFunction<Optional<List<String>>> fieldsOfDay;
+    private final AlteredIds alteredIds = new AlteredIds(System.err::println);
     private final Map<List<String>, EventLayout> layouts = new ConcurrentHashMap<>();
 
     /**
@@ -74,6 +76,11 @@ public final class RowRules {
         return needed.get();
     }
 
+    /** The input's names for all that will be read, or none if that is not known yet. */
+    List<String> namesEverRead() {
+        return followsCluster ? List.of() : layout(fields()).sources();
+    }
+
     EventReader.@Nullable Format format() {
         return options.format;
     }
@@ -89,6 +96,7 @@ public final class RowRules {
         if (row.problem() != null) {
             return;
         }
+        alteredIds.note(event);
         if (readIds && options.idsFromContent) {
             ContentIds.give(row, fieldsOfDay, field -> valueOf(field, origin, raw.get()));
         } else if (origin.id != null) {

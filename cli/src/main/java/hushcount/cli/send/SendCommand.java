@@ -28,13 +28,14 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "send",
         header = "Send events, and retry until each has a verdict.",
-        description = "Reads NDJSON, a JSON array or CSV with a header, plain or gzipped. An event has event_id, user,"
-                + " time and the key's fields. Sending a file again is safe: what was counted comes back as a"
-                + " duplicate. Needs an ingest token.",
+        description =
+                "Reads NDJSON, a JSON array or CSV with a header, plain or gzipped, or Parquet. An event has event_id, user,"
+                        + " time and the key's fields. Sending a file again is safe: what was counted comes back as a"
+                        + " duplicate. Needs an ingest token.",
         exitCodeListHeading = "%nExit codes:%n",
         exitCodeList = {
-            "0:Every event has a verdict. Some may be late, early or capped.",
-            "1:Some of the input was not read or got no verdict.",
+            "0:Every event has a verdict. Some may be early or capped, and up to 1%% late.",
+            "1:Some of the input was not read or got no verdict, or over 1%% was late.",
             "3:Every event has a verdict, but some are invalid."
         },
         footer = {
@@ -46,6 +47,9 @@ import picocli.CommandLine.Parameters;
         sortOptions = false)
 public final class SendCommand implements Callable<Integer> {
     public static final int SOME_INVALID = 3;
+
+    /** A few stragglers are usual. More mean that a source was cut off for too long. */
+    private static final double MOST_LATE_SHARE = 0.01;
 
     @Parameters(paramLabel = "FILE", arity = "0..*", description = "The files, or - for standard input.")
     List<Path> files = List.of();
@@ -204,6 +208,9 @@ public final class SendCommand implements Callable<Integer> {
         }
         if (totals.deleted() > 0) {
             throw new Failure("Kafka deleted " + Totals.grouped(totals.deleted()) + " records before they were read.");
+        }
+        if (totals.of(Verdict.LATE) > MOST_LATE_SHARE * (totals.acknowledged() + totals.refused())) {
+            throw new Failure("over 1 in 100 events were late, so the figures of their time lack them.");
         }
         return totals.of(Verdict.INVALID);
     }

@@ -37,7 +37,8 @@ record TimeAdvice(AcceptedTimes times) {
 
     String onLate() {
         return limit(times.latenessSeconds(), "behind")
-                + " Check the events' times and their zone, or count past days with 'hushcount replay'.";
+                + " Check the events' times and their zone, or count past days with 'hushcount replay'."
+                + " If they are real events, mark the figures that lack them with 'hushcount admin incident add'.";
     }
 
     String onEarly() {

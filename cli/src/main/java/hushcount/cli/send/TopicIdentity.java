@@ -6,7 +6,8 @@ import java.util.function.Function;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.Uuid;
 
-/** Notices that a topic was deleted and made again. A consumer would go on at the old one's offsets. */
+/** Notices that a topic was deleted and made again. A consumer would go on at the old one's offsets. Kafka before 2.8 gives
+ * every topic the zero id, which stands for any other: brokers that are upgraded give their old topics ids. */
 final class TopicIdentity {
     private static final Duration PATIENCE = Duration.ofSeconds(5);
 
@@ -44,10 +45,20 @@ final class TopicIdentity {
         return id.toString();
     }
 
+    boolean isKnown() {
+        return !id.equals(Uuid.ZERO_UUID);
+    }
+
+    /** Whether the topic may be the one that had this {@link #id}. */
+    boolean mayHaveBeen(String earlierId) {
+        return !isKnown() || earlierId.equals(id()) || earlierId.equals(Uuid.ZERO_UUID.toString());
+    }
+
     /** Whether the topic is another than at the last call. */
     boolean hasChanged() {
-        Uuid before = id;
-        id = presentId.apply(PATIENCE);
-        return !id.equals(before);
+        String before = id();
+        Uuid present = presentId.apply(PATIENCE);
+        id = present.equals(Uuid.ZERO_UUID) ? id : present;
+        return !mayHaveBeen(before);
     }
 }

@@ -18,6 +18,8 @@ import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.common.errors.InvalidRequestException;
+import org.apache.kafka.common.errors.UnsupportedVersionException;
 
 /** Reads a topic of events. A dry run starts at the group's offsets, but never joins it. */
 final class TopicSource implements Source {
@@ -61,6 +63,10 @@ final class TopicSource implements Source {
             // The first contact, which names a missing topic or login better than the admin would.
             kafka.partitions(consumer, options.topic());
             TopicIdentity topic = TopicIdentity.of(admin, options.topic());
+            if (!topic.isKnown()) {
+                Progress.note("These brokers give topics no ids, as Kafka before 2.8 does. If the topic is deleted and"
+                        + " made again, its first records can be lost unseen, so read it in a new --group then.");
+            }
             refuseCompaction(admin);
             try (ClusterBookmark bookmark = new ClusterBookmark(api, group.name(), topic)) {
                 Run run = new Run(consumer, topic, bookmark, destination);
@@ -87,6 +93,9 @@ final class TopicSource implements Source {
         } catch (AuthorizationException e) {
             Progress.note(
                     "This login may not read the topic's settings. If the topic is compacted, records can be lost unseen.");
+        } catch (UnsupportedVersionException | InvalidRequestException e) {
+            Progress.note(
+                    "These brokers do not show the topic's settings. If the topic is compacted, records can be lost unseen.");
         }
     }
 

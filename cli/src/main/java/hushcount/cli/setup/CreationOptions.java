@@ -9,12 +9,18 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** What {@code init} and {@code up} are told about a new cluster. */
 public final class CreationOptions {
+    private static final Pattern EPSILON = Pattern.compile("([-+]?\\d*\\.?\\d+(?:[eE][-+]?\\d+)?)(?:/(\\d{1,9})d)?");
+
     @Option(
             names = "--config",
             paramLabel = "FILE",
@@ -34,22 +40,48 @@ public final class CreationOptions {
     @Option(
             names = "--max-epsilon",
             paramLabel = "EPSILON",
-            description = "A ceiling on privacy.epsilon, which no operator can raise later.")
+            description =
+                    "A ceiling that no operator can raise later: on a day's epsilon, such as 2, or on that of any so many"
+                            + " days in a row, such as 8/30d. Give it twice for both.")
     @Nullable
-    Double maxEpsilon;
+    List<String> maxEpsilons;
 
-    @Option(names = "--max-delta", paramLabel = "DELTA", description = "The same for privacy.delta.")
+    @Option(
+            names = "--max-delta",
+            paramLabel = "DELTA",
+            description =
+                    "The same for a day's delta (default: none, or the settings' under a ceiling over several days).")
     @Nullable
     Double maxDelta;
 
     /** Null if none is asked for. The first settings must be under it. */
     public @Nullable Ceiling ceiling() throws IOException {
-        if (maxEpsilon == null && maxDelta == null) {
+        if (maxEpsilons == null && maxDelta == null) {
             return null;
         }
         try {
-            Ceiling ceiling = new Ceiling(maxEpsilon, maxDelta);
-            ceiling.check(settings());
+            Double daily = null;
+            Ceiling.Window window = null;
+            for (String text : Objects.requireNonNullElse(maxEpsilons, List.<String>of())) {
+                Matcher parts = EPSILON.matcher(text);
+                if (!parts.matches() || (parts.group(2) == null ? daily : window) != null) {
+                    throw Failure.misuse(
+                            "--max-epsilon takes at most one number, such as 2, and one with days, such as 8/30d");
+                }
+                double epsilon = Double.parseDouble(parts.group(1));
+                if (parts.group(2) == null) {
+                    daily = epsilon;
+                } else {
+                    window = new Ceiling.Window(epsilon, Integer.parseInt(parts.group(2)));
+                }
+            }
+            Settings settings = settings();
+            // A larger delta would buy less noise at the same epsilon.
+            Double delta = window != null && maxDelta == null
+                    ? Double.valueOf(settings.privacy().delta())
+                    : maxDelta;
+            Ceiling ceiling = new Ceiling(daily, delta, window);
+            ceiling.check(settings);
             return ceiling;
         } catch (IllegalArgumentException e) {
             throw Failure.misuse(String.valueOf(e.getMessage()));

@@ -226,15 +226,16 @@ class AnalystsIT {
         Instant now = TIMES.getLast();
         Path file = Files.writeString(
                 work.resolve("untimely.csv"),
-                "event_id,user,time,track,region,type\n" + plays(2, now.minusSeconds(7200), "t1,US,play")
+                "event_id,user,time,track,region,type\n" + plays(2, now.minusSeconds(86_400), "t1,US,play")
                         + plays(1, now.plusSeconds(7200), "t1,US,play"));
         Cli.Run send = run("send", file);
 
-        send.ok();
+        send.exits(1);
         assertThat(send.err())
                 .contains(
+                        "over 1 in 100 events were late",
                         "2 events were late. The cluster's clock shows " + now,
-                        "at most 1h behind it",
+                        "at most 5h1m behind it",
                         "1 event was early",
                         "hushcount admin clock");
         assertThat(run("send --dry-run", file).err()).contains("Some would be late", "Some would be early");

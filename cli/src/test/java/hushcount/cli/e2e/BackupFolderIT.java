@@ -43,6 +43,7 @@ class BackupFolderIT {
     private final CompletableFuture<Void> askedForLastShard = new CompletableFuture<>();
     private volatile CompletableFuture<Void> lastShard = CompletableFuture.completedFuture(null);
     private volatile String releases = "first";
+    private volatile Map<LocalDate, String> wholeReleases = Map.of();
     private volatile List<Integer> givenUp = List.of();
     private volatile boolean emptied;
     private volatile boolean halted;
@@ -122,6 +123,22 @@ class BackupFolderIT {
         releases = "second";
         run("backup").failsWith("holds other releases");
         assertThat(file(SHARDS.get(0))).hasContent("kept");
+    }
+
+    @Test
+    void aDayThatWasCutBackIsReplacedOnceItsEndHasReturned() throws IOException {
+        wholeReleases = Map.of(DAY, "whole");
+        run("backup").ok();
+        wholeReleases = Map.of();
+        Files.writeString(file(SHARDS.get(0)), "shorter");
+        releases = "another history";
+        run("backup").failsWith("holds other releases");
+
+        releases = "whole";
+        assertThat(run("backup").ok()).contains(DAY + " is backed up");
+        assertThat(file(SHARDS.get(0))).hasContent(SHARDS.get(0));
+        assertThat(run("backup").ok()).contains("is up to date");
+        assertRestoresWhole();
     }
 
     @Test
@@ -221,6 +238,7 @@ class BackupFolderIT {
                 listed ? List.of(DAY) : List.of(),
                 listed ? Map.of(DAY, SHARDS.size()) : Map.of(),
                 listed ? Map.of(DAY, releases) : Map.of(),
+                wholeReleases,
                 listed ? Map.of(DAY, givenUp) : Map.of(),
                 halted ? null : CONTROLLER,
                 CATALOGUE,

@@ -367,10 +367,11 @@ class CatalogueRollupsIT {
     @Test
     void aLabelsTokenReadsOnlyItsOwnRows() {
         assertThat(rows(harbour.read("/v1/top?key=artist").require(), "artist_id"))
-                .containsExactly("a1 480", "b1 120");
+                .isEmpty();
         assertThat(rows(harbour.read("/v1/top?key=label").require(), "label")).containsExactly("Harbour 600");
-        assertThat(describe(harbour.read("/v1/counts?artist=Bo").require(), "artist_id"))
-                .isEqualTo("b1 120");
+        assertThat(harbour.read("/v1/counts?artist=Bo").require().required("count"))
+                .as("her track at the label, without her namesake's")
+                .isEqualTo(harbour.read("/v1/counts?track=duet").require().required("count"));
         for (String rivals : List.of(
                 "label=Rival",
                 "artist_id=b2",

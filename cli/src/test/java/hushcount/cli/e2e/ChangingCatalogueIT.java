@@ -164,11 +164,17 @@ class ChangingCatalogueIT {
     }
 
     @Test
-    void aLabelsTopHasTheArtistsWhoseCountedTracksWereAllItsOwn() {
+    void aLabelCannotTellItsSharedArtistFromItsOthersByTheirRows() {
         assertThat(harbour.read("/v1/top?key=artist,region&minute=2026-03-06")
                         .require()
                         .findValuesAsString("artist"))
-                .containsExactlyInAnyOrder("Bo", "Cy", "Eve");
+                .isEmpty();
+        for (String artist : List.of("Ada", "Bo", "Cy")) {
+            JsonNode sum = harbour.read("/v1/counts?region=US&minute=2026-03-06&artist=" + artist)
+                    .require();
+            assertThat(sum.required("count").asInt()).as(artist).isEqualTo(FANS);
+            assertThat(sum.has("keys")).as("%s is read by her tracks", artist).isTrue();
+        }
     }
 
     @ParameterizedTest

@@ -87,7 +87,7 @@ class CommandsIT {
         String repeats = Play.ndjson(IntStream.range(0, 3)
                 .mapToObj(i -> new Play("r" + i, "fan", "x", "IS", START))
                 .toList());
-        String late = new Play("l", "u", "x", "IS", START.minus(ofMinutes(61))).json();
+        String late = new Play("l", "u", "x", "IS", START.minus(ofMinutes(301))).json();
         try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(work.resolve("plays.gz")))) {
             out.write((Play.ndjson(crowd) + "{\"broken\n\n" + late + "\n" + repeats
                             + crowd.getFirst().json())

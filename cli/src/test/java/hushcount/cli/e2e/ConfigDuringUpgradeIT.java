@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sun.net.httpserver.HttpServer;
 import hushcount.fixtures.Loopback;
 import hushcount.formats.Json;
+import hushcount.server.admin.Ticket;
 import hushcount.server.settings.Settings;
 import hushcount.server.view.Level;
 import java.io.IOException;
@@ -30,7 +31,13 @@ class ConfigDuringUpgradeIT {
                 }
                 exchange.sendResponseHeaders(200, 0);
                 exchange.getResponseBody()
-                        .write(Json.write(Map.of("level", 4, "from_day", "2026-03-06", "settings", Settings.DEFAULT)));
+                        .write(Json.write(Map.of("level", 5, "from_day", "2026-03-06", "settings", Settings.DEFAULT)));
+            }
+        });
+        node.createContext(Ticket.PATH, exchange -> {
+            try (exchange) {
+                exchange.sendResponseHeaders(200, 0);
+                exchange.getResponseBody().write(Json.write(Map.of("ticket", "any")));
             }
         });
         node.start();
@@ -49,6 +56,9 @@ class ConfigDuringUpgradeIT {
         } finally {
             node.stop(0);
         }
-        assertThat(sent).extracting(settings -> settings.privacy().versions()).containsExactly(Level.FIRST.rules());
+        assertThat(sent)
+                .extracting(settings -> settings.privacy().versions())
+                .containsExactly(Level.at(5).rules());
+        assertThat(sent).noneMatch(settings -> settings.lateness().wholeDay());
     }
 }

@@ -8,6 +8,7 @@ import hushcount.cli.local.LocalCluster;
 import hushcount.client.HushcountClient;
 import hushcount.formats.Json;
 import hushcount.server.settings.SettingsToml;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -46,7 +47,31 @@ class DelayedFeedIT {
                     .map(row -> row.required("region").asString() + " " + row.required("change") + " "
                             + row.required("delayed"))
                     .containsExactly("DE 1200 false", "US 300 true");
+            aBacklogCountsUntilMidnightAndIsThenMarked(cli, cluster, work);
         }
+    }
+
+    private static void aBacklogCountsUntilMidnightAndIsThenMarked(Cli cli, LocalCluster cluster, Path work)
+            throws Exception {
+        String event = "{\"event_id\":\"%s\",\"user\":\"u\",\"track\":\"t\",\"region\":\"FR\",\"time\":\"%s\"}";
+        Path first = Files.writeString(work.resolve("first.ndjson"), event.formatted("first", FIVE));
+        Path second = Files.writeString(work.resolve("second.ndjson"), event.formatted("second", FIVE));
+        String dir = "--dir=" + cluster.directory();
+        assertThat(cli.run("send", dir, "--json", first).ok()).contains("\"counted\":1");
+
+        Instant midnight = FIVE.plus(ofHours(19));
+        cluster.setClock(midnight);
+        cluster.awaitPublished(midnight.minus(ofMinutes(1)));
+        Cli.Run refused = cli.run("send", dir, second);
+        refused.exits(1);
+        assertThat(refused.err()).contains("over 1 in 100", "admin incident add");
+
+        cli.run("admin", dir, "incident", "add", "region=FR", "--from=" + FIVE, "--to=" + FIVE.plus(ofHours(1)))
+                .ok();
+        assertThat(cli.run("get", dir, "track=t", "region=FR", "--format=table").ok())
+                .contains("or more", "incomplete");
+        assertThat(cli.run("get", dir, "track=t", "region=DE", "--format=table").ok())
+                .doesNotContain("incomplete");
     }
 
     private static void play(LocalCluster cluster) throws Exception {

@@ -40,6 +40,8 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
@@ -59,7 +61,8 @@ public final class Drill implements AutoCloseable {
             "-Duser.timezone=America/New_York",
             "-Duser.language=ar",
             "-Duser.country=EG",
-            "-Xmx256m");
+            "-Xmx256m",
+            "-Xmn80m");
 
     private static final int PER_KEY = 3;
     private static final List<Map<String, String>> KEYS = IntStream.range(0, 400)
@@ -249,7 +252,13 @@ public final class Drill implements AutoCloseable {
         Thread.ofPlatform().daemon().start(sender);
         return () -> {
             sending.set(false);
-            sender.get();
+            try {
+                sender.get(Cli.PATIENCE.multipliedBy(3).toSeconds(), TimeUnit.SECONDS);
+            } catch (TimeoutException e) {
+                // A test that failed during its fault leaves that in place, and the verdicts would never come.
+                client.abort();
+                throw new AssertionError("the load's last events got no verdicts", e);
+            }
         };
     }
 

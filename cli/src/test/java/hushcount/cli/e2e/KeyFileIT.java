@@ -7,6 +7,9 @@ import hushcount.server.settings.SettingsToml;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.Statement;
 import java.time.Instant;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -131,6 +134,27 @@ class KeyFileIT {
                         .asInt())
                 .isEqualTo(100);
         run(sum, "region,artist\nUS,Ada; Bo\n").ok();
+    }
+
+    @Test
+    void parquetIsReadAsEventsAsKeysAndAsTheCatalogue() throws Exception {
+        try (Connection duckDb = DriverManager.getConnection("jdbc:duckdb:");
+                Statement statement = duckDb.createStatement()) {
+            statement.execute("""
+                    copy (select 'e' as event_id, artist || '0' as "user", timestamptz '%s' as "time", artist || '1' as track,
+                                 artist, 'US' as region, 'play' as type, [label] as label
+                          from (values ('Ada', 'H'), ('Bo', 'K'), ('Cy', 'H')) t(artist, label)) to '%s'
+                    """.formatted(START, work.resolve("plays.parquet")));
+        }
+
+        assertThat(run("send plays.parquet --json", "").json().get("duplicate").asInt())
+                .isEqualTo(3);
+        assertThat(run("admin catalogue store plays.parquet", "").ok()).contains("3 records", "artist, label");
+        assertThat(run("get --catalogue plays.parquet --sum --format json", "")
+                        .json()
+                        .at("/sum/count")
+                        .asInt())
+                .isEqualTo(800);
     }
 
     private Cli.Run run(String command, String input) throws IOException {

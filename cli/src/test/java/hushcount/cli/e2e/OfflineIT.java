@@ -236,7 +236,7 @@ class OfflineIT {
         assertThat(plan.at("/recommended/keys_listed").asLong()).isEqualTo(10);
         Settings written = SettingsToml.parse(Files.readString(work.resolve("new.toml")));
         assertThat(written.privacy().caps().points()).isEqualTo(10);
-        assertThat(written.lateness()).isEqualTo(ofHours(2));
+        assertThat(written.lateness().limit()).isEqualTo(ofHours(2));
         assertThat(work.resolve("plan.html"))
                 .content()
                 .contains("not private", "<polyline", "&lt;b>")

@@ -107,22 +107,25 @@ class RecipesIT {
         }
     }
 
+    /** One track has all of the events, so nothing tells how many repeats the caps refused of it. SkipRateIT has a rate that is shown. */
     @Test
-    void theSkipRatesIntervalIsAsWideAsTheNoiseOfBothCountsMakesIt() {
-        assertThat(recipes).contains("examples/skip_rate.py " + TRACK + "\n");
-        Cli script = new Cli(Cli.ROOT.resolve("examples/skip_rate.py"), cli.workDir(), cli.environment());
-        List<Double> percents = matches("([0-9.]+)%", script.run(TRACK).ok()).stream()
-                .map(number -> Double.valueOf(number.group(1)))
-                .toList();
-        double noise = cli.run("get", "track=" + TRACK, "type=play", "--format", "json")
-                .json()
-                .required("stddev")
-                .asDouble();
-        double stddevOfPercent = 100 * noise * Math.hypot(1, 0.25) / (2 * LISTENERS);
+    void aSkipRateIsWithheldIfTheCapsMayHaveTakenAnyNumberOfEvents() {
+        assertThat(recipes)
+                .contains("hushcount get track=" + TRACK + " type=skip --over type=play\n")
+                .contains("examples/skip_rate.py " + TRACK + "\n");
 
-        assertThat(percents.get(0)).isCloseTo(25, within(7 * stddevOfPercent + 0.05));
-        assertThat(percents.get(2) - percents.get(1)).isCloseTo(2 * 1.96 * stddevOfPercent, within(0.15));
-        assertThat(percents.get(0)).isBetween(percents.get(1), percents.get(2));
+        assertThat(cli.run("get", "track=" + TRACK, "type=skip", "--over", "type=play")
+                        .ok())
+                .contains("No ratio", "has no estimate");
+        new Cli(Cli.ROOT.resolve("examples/skip_rate.py"), cli.workDir(), cli.environment())
+                .run(TRACK)
+                .failsWith("The track has no rate");
+    }
+
+    @Test
+    void listenersHaveNoRatio() {
+        assertThat(cli.run("get", "track=" + TRACK, "--over", "track=other").ok())
+                .contains("No ratio", "counts of listeners");
     }
 
     private static List<MatchResult> matches(String pattern, String text) {

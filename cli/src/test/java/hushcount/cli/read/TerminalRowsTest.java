@@ -65,11 +65,20 @@ class TerminalRowsTest {
         assertThat(lines(of(change + ", 'delayed': true")).getLast()).contains("delayed");
     }
 
+    @Test
+    void aFigureThatLacksEventsHasNoUpperEndAndIsNeverGood() {
+        assertThat(lines(of("'incomplete': true")).getLast()).endsWith(" or more; incomplete");
+        String laterHour =
+                "'incomplete': true, 'change_incomplete': false, 'change': 900, 'change_low': 880, 'change_high': 920";
+        assertThat(lines(of(laterHour)).getLast()).endsWith("880 to 920; good");
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
             'movement': -70, 'movement_low': -90, 'movement_high': -50, 'moved': true                | -70; -90 to -50; fell
             'movement': 20, 'movement_low': -9, 'movement_high': 49, 'moved': false                  | 20; -9 to 49; unclear
             'movement': 70, 'movement_low': 50, 'movement_high': 90, 'moved': null, 'delayed': true  | 70; 50 to 90; delayed
+            'movement': 70, 'moved': null, 'incomplete': true                                        | 70; incomplete
             'movement': null, 'moved': null, 'saturated': true                                       | unknown
             """)
     void aMoverSaysWhichWayItWentOrWhyThatIsNotKnown(String row, String shown) {

@@ -70,14 +70,14 @@ class OpenPipeTest implements Destination {
 
     @Test
     void aFewRowsThatEndWithASeparatorAreNotHeldBack() throws Exception {
-        open(new LayoutOptions());
+        open(withSpareSeparator());
         write(HEADER + "\ne,u,@,a,\ne,u,@,b,\n");
         awaitRows("a", "b");
     }
 
     @Test
     void norAreTheyInGzip() throws Exception {
-        open(new LayoutOptions());
+        open(withSpareSeparator());
         pipe = new GZIPOutputStream(pipe, /* syncFlush= */ true);
         write(HEADER + "\ne,u,@,a,\ne,u,@,b,\n");
         pipe.flush();
@@ -89,6 +89,12 @@ class OpenPipeTest implements Destination {
         open(new LayoutOptions());
         write(HEADER + "\re,u,@,a\re,u,@,b\r");
         awaitRows("a", "b");
+    }
+
+    private static LayoutOptions withSpareSeparator() {
+        LayoutOptions options = new LayoutOptions();
+        options.csv.names.add("spare-separator");
+        return options;
     }
 
     /** An @ stands for a time. */

@@ -31,6 +31,13 @@ public final class Condition {
         return name;
     }
 
+    static boolean anyLists(List<Condition> conditions, String value) {
+        byte[] sought = value.getBytes(UTF_8);
+        return conditions.stream()
+                .flatMap(condition -> condition.values.stream())
+                .anyMatch(listed -> Arrays.equals(listed, sought));
+    }
+
     /** A missing or null value is taken as empty. */
     boolean holdsFor(Value value) {
         for (byte[] listed : values) {

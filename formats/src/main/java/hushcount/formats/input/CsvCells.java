@@ -21,7 +21,10 @@ final class CsvCells {
             .map(word -> word.getBytes(UTF_8))
             .toArray(byte[][]::new);
     private static final Pattern ROUNDED = Pattern.compile("[0-9]([.,][0-9]+)?[eE]\\+[0-9]{2}");
-    private static final Pattern WHOLE_WITH_FRACTION = Pattern.compile("-?[0-9]+\\.0");
+    /** A backslash before anything else, as in AC\DC, is not what a dump writes. */
+    private static final Pattern DUMP_ESCAPE = Pattern.compile("\\\\[\\\\'\"0abfnrtv]");
+    /** What makes a spreadsheet put a cell between tabs in quotes. */
+    private static final Pattern NEEDS_QUOTES = Pattern.compile("[\",;\t\r\n]|^ | $|^$");
 
     private CsvCells() {}
 
@@ -68,20 +71,61 @@ final class CsvCells {
         return false;
     }
 
-    /** A data frame writes 42 as 42.0 once its column has a gap, which would give one listener two budgets. */
-    static @Nullable String checkUser(Value value) {
-        return hasFromEnd(value, 2, '.')
-                        && WHOLE_WITH_FRACTION.matcher(value.toString()).matches()
-                ? shown(value) + "is a number with a fraction; export the column as text or integers"
+    /** Changes the value back, if the user has asked for that. */
+    static @Nullable String checkAlteration(Value value, EventLayout layout, int source) {
+        Alteration alteration = layout.has(CsvHabit.AS_WRITTEN) ? null : Alteration.of(value);
+        if (alteration == null || !(layout.holdsIds(source) || alteration.befallsNames())) {
+            return null;
+        }
+        String original = alteration.original(value);
+        if (original == null) {
+            return alteration.describe(value) + ", and may have lost digits; export the column as text";
+        }
+        if (layout.onlySelects(source) && !Condition.anyLists(layout.conditions, original)) {
+            // Such as --where version=2.0.
+            return null;
+        }
+        if (layout.has(CsvHabit.RESTORE)) {
+            value.set(original);
+            return null;
+        }
+        // An event's id that is changed in the same way each time still does its job.
+        return alteration.isLikely() && !layout.mayHold(source, EventLayout.ID_PART)
+                ? "%s; give %s to read it as %s, or %s if it is right"
+                        .formatted(
+                                alteration.describe(value),
+                                CsvHabit.RESTORE.option(),
+                                Excerpts.of(original),
+                                CsvHabit.AS_WRITTEN.option())
                 : null;
     }
 
-    /** A mistyped key is not refused by the cluster: it reads as pure noise. */
-    static @Nullable String checkTypedKey(Value value) {
-        return FormulaGuard.isGuarded(value.toString())
-                ? shown(value) + "starts with the apostrophe that keeps a spreadsheet from running it; take that off,"
-                        + " or give the keys as JSON"
-                : null;
+    /** Between tabs, a spreadsheet quotes and a database's dump escapes. Some cells mean one thing to each. */
+    static @Nullable String checkBetweenTabs(Value value, boolean quoted, boolean headerIsQuoted) {
+        String doubt = null;
+        if (!quoted
+                && hasBackslash(value)
+                && DUMP_ESCAPE.matcher(value.toString()).find()) {
+            doubt = "has a backslash, with which a database's dump escapes";
+        } else if (quoted
+                && !headerIsQuoted
+                && !isNullWord(value)
+                && !NEEDS_QUOTES.matcher(value.toString()).find()) {
+            doubt = "is in quotes, which in a database's dump are part of it";
+        }
+        return doubt == null
+                ? null
+                : "%s%s; give %s if the file is one, and otherwise %s"
+                        .formatted(shown(value), doubt, CsvHabit.BACKSLASHES.option(), CsvHabit.AS_WRITTEN.option());
+    }
+
+    private static boolean hasBackslash(Value value) {
+        for (int at = 0; at < value.length; at++) {
+            if (value.bytes[at] == '\\') {
+                return true;
+            }
+        }
+        return false;
     }
 
     static void removeFormulaGuard(Value value) {

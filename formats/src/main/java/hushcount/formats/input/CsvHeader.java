@@ -108,16 +108,6 @@ final class CsvHeader {
         return Arrays.stream(columnOfSource).anyMatch(read -> read == column);
     }
 
-    boolean holdsKeyField(int column, EventLayout layout) {
-        return IntStream.range(0, columnOfSource.length)
-                .anyMatch(source -> columnOfSource[source] == column && layout.holdsOnlyFields(source));
-    }
-
-    boolean mustBeFilled(int column, EventLayout layout) {
-        return IntStream.range(0, columnOfSource.length)
-                .anyMatch(source -> columnOfSource[source] == column && layout.mustBeFilled(source));
-    }
-
     static boolean namesSource(String cell, EventLayout layout) {
         return namedSources(List.of(cell), layout) > 0;
     }

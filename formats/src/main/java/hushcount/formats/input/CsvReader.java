@@ -40,7 +40,7 @@ final class CsvReader implements EventReader {
     private byte[] headerText = {};
     private int separator = ',';
     private int headerCells;
-    private UsualWidth width = new UsualWidth();
+    private boolean headerIsQuoted;
 
     private long line = 1;
     private boolean rowInUse;
@@ -54,8 +54,8 @@ final class CsvReader implements EventReader {
     CsvReader(Input input, EventLayout layout) throws IOException {
         this.input = input;
         this.layout = layout;
-        row = new CsvRow(input, layout.hasOneLineRows(), this::awaitRestOfCell);
-        wholeRow = new CsvRow(input, layout.hasOneLineRows(), this::awaitRestOfCell);
+        row = new CsvRow(input, layout, this::awaitRestOfCell);
+        wholeRow = new CsvRow(input, layout, this::awaitRestOfCell);
         wholeRow.forgetPadding();
         event = new ParsedEvent(layout);
         keyRows = layout.listsKeys() ? new KeyFileRows(layout) : null;
@@ -73,7 +73,7 @@ final class CsvReader implements EventReader {
             header = new CsvHeader(names, layout, line, mayLackFields);
             headerText = Arrays.copyOfRange(input.bytes(), input.start(), input.start() + row.length());
             headerCells = row.cells();
-            width = new UsualWidth();
+            headerIsQuoted = IntStream.range(0, headerCells).anyMatch(row::isQuoted);
             row.learnPadding();
         }
     }
@@ -92,7 +92,7 @@ final class CsvReader implements EventReader {
         row.forgetPadding();
         int most = 0;
         for (char candidate : CsvHeader.SEPARATORS.toCharArray()) {
-            boolean whole = row.scan(0, candidate, CsvRow.MOST_COLUMNS) == null;
+            boolean whole = row.scan(candidate, CsvRow.MOST_COLUMNS) == null;
             if (!whole && row.cells() == CsvRow.MOST_COLUMNS) {
                 row.cutToFirstLine();
                 requireLineEnd();
@@ -103,7 +103,7 @@ final class CsvReader implements EventReader {
                 separator = candidate;
             }
         }
-        String fault = row.scan(0, separator, CsvRow.MOST_COLUMNS);
+        String fault = row.scan(separator, CsvRow.MOST_COLUMNS);
         if (fault != null) {
             row.cutToFirstLine();
             throw new BadInputException(
@@ -137,7 +137,6 @@ final class CsvReader implements EventReader {
     @Override
     public RecordParser recordParser() {
         byte[] above = headerText;
-        int usualWidth = width.cells();
         return (record, other) -> {
             ByteArrayOutputStream file = new ByteArrayOutputStream();
             file.writeBytes(above);
@@ -145,7 +144,6 @@ final class CsvReader implements EventReader {
             file.writeBytes(record);
             CsvReader reader =
                     new CsvReader(Input.of(new ByteArrayInputStream(file.toByteArray()), Arrivals.CERTAIN), other);
-            reader.width.begin(List.of(usualWidth));
             ParsedEvent again = reader.next();
             if (again == null) {
                 throw new BadInputException("the row reads like a header");
@@ -168,14 +166,11 @@ final class CsvReader implements EventReader {
                 }
                 return null;
             }
-            String fault = row.scan(0, separator, headerCells);
+            String fault = row.scan(separator, headerCells);
             if (fault == null && row.filledCells() == 0) {
                 continue;
             }
-            if (fault == null && width.cells() != headerCells) {
-                learnWidth(header);
-            }
-            fault = fault != null ? fault : shapeFault(header);
+            fault = fault != null ? fault + adviceOnQuotes() : shapeFault(header);
             readRow(header, fault);
             if (fault != null && line > lastDoubtfulLine && endsInOtherHeader(header)) {
                 throw new BadInputException(
@@ -210,7 +205,7 @@ final class CsvReader implements EventReader {
         if (line <= lastDoubtfulLine) {
             return false;
         }
-        boolean splits = wholeRow.scan(0, separator, CsvRow.MOST_COLUMNS) == null;
+        boolean splits = wholeRow.scan(separator, CsvRow.MOST_COLUMNS) == null;
         if (!splits || (wholeRow.cells() == 1 && (keyRows == null || headerCells > 1))) {
             return CsvHeader.isHeader(CsvHeader.splitAtAnySeparator(row.text()), layout);
         }
@@ -236,50 +231,19 @@ final class CsvReader implements EventReader {
         return layout.timeFormat().accepts(cell.strip().getBytes(UTF_8));
     }
 
-    private void learnWidth(CsvHeader columns) throws IOException {
-        if (width.isKnown()) {
-            if (showsWidth(columns)) {
-                width.see(row.width());
-            }
-            return;
+    /** For a row that could not be split. */
+    private String adviceOnQuotes() throws IOException {
+        row.cutToFirstLine();
+        if (layout.has(CsvHabit.BACKSLASH_QUOTES) || layout.has(CsvHabit.BACKSLASHES)) {
+            return "";
         }
-        List<Integer> widths = new ArrayList<>();
-        boolean isWide = row.width() > headerCells;
-        int rows = 0;
-        do {
-            if (showsWidth(columns)) {
-                widths.add(row.width());
-            }
-        } while (++rows < UsualWidth.FIRST_ROWS && isWide && !widths.contains(headerCells) && scanAhead());
-        width.begin(widths);
-        row.scan(0, separator, headerCells);
-    }
-
-    private boolean scanAhead() throws IOException {
-        int next = row.length() + 1;
-        while (input.comesSoon(next) && (input.at(next) == '\n' || input.at(next) == '\r')) {
-            next++;
+        if (row.text().contains("\\\"")) {
+            return ". If a backslash escapes a quote, as with Spark's default for its option escape, give "
+                    + CsvHabit.BACKSLASH_QUOTES.option();
         }
-        return input.comesSoon(next) && input.at(next) >= 0 && row.scan(next, separator, headerCells) == null;
-    }
-
-    private boolean showsWidth(CsvHeader columns) {
-        return row.width() == headerCells
-                ? !(seemsToLackACell(columns) && width.overlooksShortRow())
-                : row.width() > headerCells && row.filledCells() > 0 && !seemsSplit(columns);
-    }
-
-    private boolean seemsToLackACell(CsvHeader columns) {
-        return row.filledCells() < headerCells
-                && (columns.mustBeFilled(row.filledCells(), layout)
-                        || (!layout.listsKeys() && !hasTime(columns, namesIn(row))));
-    }
-
-    /** As Hello, World is, without quotes. */
-    private boolean seemsSplit(CsvHeader columns) {
-        return !columns.mustBeFilled(columns.namedColumns() - 1, layout)
-                && IntStream.range(1, row.filledCells())
-                        .anyMatch(cell -> row.keepsSpace(cell) && columns.holdsKeyField(cell, layout));
+        return separator == '\t' && row.text().contains("\"")
+                ? ". For a database's dump, which quotes nothing, give " + CsvHabit.BACKSLASHES.option()
+                : "";
     }
 
     private @Nullable String shapeFault(CsvHeader columns) {
@@ -292,21 +256,39 @@ final class CsvReader implements EventReader {
         if (line <= lastDoubtfulLine) {
             return doubt;
         }
-        // Moved columns end in empty cells only if the last column may be empty.
-        boolean mayEndInSeparator = width.isOfSeveralRows() || columns.mustBeFilled(columns.namedColumns() - 1, layout);
-        boolean tooWide = row.width() > (mayEndInSeparator ? Math.max(width.cells(), headerCells) : headerCells);
-        if (row.cells() < columns.namedColumns() || tooWide) {
-            return "the row has %d cells, and the header %d%s"
-                    .formatted(
-                            row.width(),
-                            columns.namedColumns(),
-                            tooWide ? "; a cell that holds the separator needs quotes" : "");
+        String widthFault = widthFault(columns);
+        if (widthFault != null) {
+            return widthFault;
         }
         if (!layout.listsKeys() && row.isSpacedUnlikeHeader()) {
             return "a space follows each separator, but not in the header; write the header likewise, or put values"
                     + " that start with a space in quotes";
         }
         return null;
+    }
+
+    /**
+     * An unquoted {@code 10,000 Days} moves the cells after it. If the last of them is empty, the row has the very bytes of a sound
+     * one that ends in a separator, and no number of other rows can tell which it is.
+     */
+    private @Nullable String widthFault(CsvHeader columns) {
+        int named = columns.namedColumns();
+        if (layout.has(CsvHabit.SPARE_SEPARATOR) && row.width() != headerCells + 1) {
+            return "the row has %d cells, and with %s it must have %d"
+                    .formatted(row.width(), CsvHabit.SPARE_SEPARATOR.option(), headerCells + 1);
+        }
+        if (row.filledCells() > named) {
+            return "the row has a value past the header's last name; a cell that holds the separator needs quotes,"
+                    + " and a column needs a name";
+        }
+        if (layout.has(CsvHabit.SPARE_SEPARATOR) || row.width() == named || row.width() == headerCells) {
+            return null;
+        }
+        return "the row has %d cells, and the header %d".formatted(row.width(), headerCells)
+                + (row.width() < named ? "" : "; a cell that holds the separator needs quotes")
+                + (row.width() == headerCells + 1
+                        ? ". If every row ends in a separator, give " + CsvHabit.SPARE_SEPARATOR.option()
+                        : "");
     }
 
     /**
@@ -382,23 +364,31 @@ final class CsvReader implements EventReader {
         if (!EventRules.isWellFormed(value.bytes, 0, value.length)) {
             return "is not valid UTF-8; save the file as CSV UTF-8";
         }
-        if (layout.mayBeEmpty(source) || (layout.listsKeys() && columns.isOfCounts())) {
+        if (layout.listsKeys() && columns.isOfCounts()) {
             return null;
         }
         boolean quoted = row.isQuoted(columns.columnOf(source));
-        boolean isUser = layout.mayHold(source, EventLayout.USER_PART);
-        boolean isId = isUser || layout.mayHold(source, EventLayout.ID_PART);
+        String fault = layout.mayBeEmpty(source) ? null : checkNeededCell(source, value, quoted);
+        if (fault != null || event.isTime(source)) {
+            return fault;
+        }
+        if (separator == '\t'
+                && !value.spellsNull
+                && !layout.has(CsvHabit.BACKSLASHES)
+                && !layout.has(CsvHabit.BACKSLASH_QUOTES)
+                && !layout.has(CsvHabit.AS_WRITTEN)) {
+            fault = CsvCells.checkBetweenTabs(value, quoted, headerIsQuoted);
+        }
+        return fault != null ? fault : CsvCells.checkAlteration(value, layout, source);
+    }
+
+    private @Nullable String checkNeededCell(int source, Value value, boolean quoted) {
+        boolean isId = layout.mayHold(source, EventLayout.USER_PART) || layout.mayHold(source, EventLayout.ID_PART);
         value.spellsNull = CsvCells.spellsNull(value, quoted, isId);
         if (event.isTime(source)) {
             return value.spellsNull ? "is null" : null;
         }
         String fault = CsvCells.checkAny(value, quoted);
-        if (fault == null && isId) {
-            fault = CsvCells.checkId(value, quoted);
-        }
-        if (fault == null && isUser) {
-            fault = CsvCells.checkUser(value);
-        }
-        return fault == null && layout.listsKeys() ? CsvCells.checkTypedKey(value) : fault;
+        return fault == null && isId ? CsvCells.checkId(value, quoted) : fault;
     }
 }

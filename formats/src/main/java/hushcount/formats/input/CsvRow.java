@@ -14,6 +14,8 @@ final class CsvRow {
 
     private final Input input;
     private final boolean isOneLine;
+    private final boolean isDump;
+    private final boolean escapesQuotes;
     private final OpenQuotes openQuotes;
     private final int[] starts = new int[MOST_COLUMNS];
     private final int[] ends = new int[MOST_COLUMNS];
@@ -32,9 +34,10 @@ final class CsvRow {
         void awaitRest(String rowText, int offset) throws IOException;
     }
 
-    /** With {@code isOneLine}, a line's end ends the row, also inside quotes. */
-    CsvRow(Input input, boolean isOneLine, OpenQuotes openQuotes) {
-        this.isOneLine = isOneLine;
+    CsvRow(Input input, EventLayout layout, OpenQuotes openQuotes) {
+        isOneLine = layout.hasOneLineRows();
+        isDump = layout.has(CsvHabit.BACKSLASHES);
+        escapesQuotes = layout.has(CsvHabit.BACKSLASH_QUOTES);
         this.openQuotes = openQuotes;
         this.input = input;
     }
@@ -49,19 +52,19 @@ final class CsvRow {
         System.arraycopy(hadSpaces, 0, padded, 0, cells);
     }
 
-    /** Returns what is wrong with the row, or null. Cells past the most must be empty. Only a row at offset 0 may be used. */
+    /** Returns what is wrong with the row, or null. Cells past the most must be empty. */
     @Nullable
-    String scan(int start, int separator, int mostCells) throws IOException {
+    String scan(int separator, int mostCells) throws IOException {
         cells = filledCells = width = 0;
         lines = 1;
-        for (int offset = start; ; offset++) {
+        for (int offset = 0; ; offset++) {
             width++;
             boolean trim = cells == mostCells || padded[cells];
             int cellStart = offset;
             offset = trim ? pastSpaces(offset) : offset;
-            boolean inQuotes = input.at(offset) == '"';
+            boolean inQuotes = !isDump && input.at(offset) == '"';
             int from = inQuotes ? offset + 1 : offset;
-            int to = inQuotes ? closingQuote(from, /* looksAhead= */ start > 0) : plainEnd(from, separator);
+            int to = inQuotes ? closingQuote(from) : isDump ? escapedEnd(from, separator) : plainEnd(from, separator);
             if (inQuotes && input.at(to) != '"') {
                 return "a quote is never closed";
             }
@@ -109,10 +112,25 @@ final class CsvRow {
         return offset;
     }
 
-    private int closingQuote(int from, boolean looksAhead) throws IOException {
+    /** MySQL escapes a separator or a line end with a backslash before that very character. */
+    private int escapedEnd(int from, int separator) throws IOException {
+        int offset = from;
+        for (int b = input.at(offset); b != separator && !isLineEnd(b); b = input.at(++offset)) {
+            if (b == '\\' && input.at(offset + 1) >= 0 && !(isOneLine && isLineEnd(input.at(offset + 1)))) {
+                lines += input.at(++offset) == '\n' ? 1 : 0;
+            }
+        }
+        return offset;
+    }
+
+    private int closingQuote(int from) throws IOException {
         boolean spansLines = false;
         for (int offset = from; ; offset++) {
             int b = input.at(offset);
+            if (b == '\\' && escapesQuotes && isQuoteOrBackslash(input.at(offset + 1))) {
+                offset++;
+                continue;
+            }
             if (b < 0 || (b == '"' && input.at(offset + 1) != '"')) {
                 return offset;
             }
@@ -121,14 +139,15 @@ final class CsvRow {
             }
             spansLines |= isLineEnd(b);
             if (spansLines && !input.comesSoon(offset + 1)) {
-                if (looksAhead) {
-                    return offset;
-                }
                 openQuotes.awaitRest(text(offset + 1), offset + 1);
             }
             offset += b == '"' ? 1 : 0;
             lines += b == '\n' || (b == '\r' && input.at(offset + 1) != '\n') ? 1 : 0;
         }
+    }
+
+    private static boolean isQuoteOrBackslash(int b) {
+        return b == '"' || b == '\\';
     }
 
     private boolean isBlank(int from, int to) throws IOException {
@@ -166,10 +185,25 @@ final class CsvRow {
         int end = input.start() + ends[cell];
         int count = 0;
         for (int at = input.start() + starts[cell]; at < end && count <= ParsedEvent.MOST_VALUE_BYTES; at++) {
-            value.bytes[count++] = bytes[at];
-            at += quoted[cell] && bytes[at] == '"' ? 1 : 0;
+            byte b = bytes[at];
+            if (b == '\\' && at + 1 < end && isDump && !isDumpsNull(cell)) {
+                int control = "0abtnvfr".indexOf(bytes[++at]);
+                b = control < 0 ? bytes[at] : (byte) "\0\7\b\t\n\13\f\r".charAt(control);
+            } else if (quoted[cell]
+                    && (b == '"' || (b == '\\' && escapesQuotes && isQuoteOrBackslash(bytes[at + 1])))) {
+                b = bytes[++at];
+            }
+            value.bytes[count++] = b;
         }
         value.length = count;
+    }
+
+    private boolean isDumpsNull(int cell) {
+        return ends[cell] - starts[cell] == 2 && byteOf(cell, 0) == '\\' && byteOf(cell, 1) == 'N';
+    }
+
+    private byte byteOf(int cell, int index) {
+        return input.bytes()[input.start() + starts[cell] + index];
     }
 
     int cells() {
@@ -196,16 +230,17 @@ final class CsvRow {
         return IntStream.range(1, filledCells).anyMatch(this::keepsSpace);
     }
 
-    boolean keepsSpace(int cell) {
-        return starts[cell] < ends[cell] && !quoted[cell] && input.bytes()[input.start() + starts[cell]] == ' ';
+    private boolean keepsSpace(int cell) {
+        return starts[cell] < ends[cell] && !quoted[cell] && byteOf(cell, 0) == ' ';
     }
 
     int lines() {
         return lines;
     }
 
+    /** Or escaped from its start, so that it is text and no null either. */
     boolean isQuoted(int cell) {
-        return quoted[cell];
+        return quoted[cell] || (isDump && starts[cell] < ends[cell] && byteOf(cell, 0) == '\\' && !isDumpsNull(cell));
     }
 
     String text() {

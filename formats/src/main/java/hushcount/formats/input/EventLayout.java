@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -28,8 +29,12 @@ public final class EventLayout {
     /** Sources that are names and not keys, and may be empty. */
     private final BitSet freeText = new BitSet();
 
+    /** The free text but for columns such as artist_id. */
+    private final BitSet names = new BitSet();
+
     private boolean takesArrays;
     private boolean hasOneLineRows;
+    private Set<CsvHabit> habits = Set.of();
     /** For each of an event's parts, the sources that may hold it, in the order that they are tried. */
     final int[][] choices;
 
@@ -96,11 +101,13 @@ public final class EventLayout {
         for (String field : fields) {
             int source = layout.source(renamed.getOrDefault(field, field));
             (optional.contains(field) ? layout.freeText : keys).set(source);
+            layout.names.set(source, !field.endsWith("_id"));
             if (!optional.contains(field) || renamed.containsKey(field)) {
                 layout.mayBeAbsent.clear(source);
             }
         }
         layout.freeText.andNot(keys);
+        layout.names.and(layout.freeText);
         return layout;
     }
 
@@ -113,6 +120,12 @@ public final class EventLayout {
     /** Says whether each line of CSV is a row, whatever quote it leaves open. It must be called before the layout is used. */
     public EventLayout withOneLineRows(boolean oneLine) {
         hasOneLineRows = oneLine;
+        return this;
+    }
+
+    /** It must be called before the layout is used. */
+    public EventLayout withHabits(Set<CsvHabit> ofCsv) {
+        habits = ofCsv;
         return this;
     }
 
@@ -169,17 +182,17 @@ public final class EventLayout {
         return mayBeAbsent(source) || isFreeText(source);
     }
 
-    /** Whether some part has no other source to fall back on. */
-    boolean mustBeFilled(int source) {
-        return !mayBeEmpty(source)
-                && IntStream.range(0, choices.length)
-                        .filter(part -> mayHold(source, part))
-                        .anyMatch(part ->
-                                IntStream.of(choices[part]).allMatch(other -> other == source || mayBeAbsent(other)));
-    }
-
     boolean takesArray(int source) {
         return takesArrays && isFreeText(source);
+    }
+
+    boolean has(CsvHabit habit) {
+        return habits.contains(habit);
+    }
+
+    /** Whether its values are ids, and not names such as titles. */
+    boolean holdsIds(int source) {
+        return !names.get(source);
     }
 
     boolean hasOneLineRows() {
@@ -202,7 +215,7 @@ public final class EventLayout {
     }
 
     /** The distinct names that are read. */
-    List<String> sources() {
+    public List<String> sources() {
         return sources;
     }
 

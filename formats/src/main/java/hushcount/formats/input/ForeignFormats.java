@@ -17,7 +17,9 @@ final class ForeignFormats {
             new Signature("BZh?1AY", "compressed with bzip2; only gzip is read, so unpack it first"),
             new Signature("PK\003", "a workbook or a ZIP archive; save it as CSV"),
             new Signature("\320\317\021\340", "a workbook; save it as CSV"),
-            new Signature("PAR1\025", "Parquet, which is not read; save it as CSV or NDJSON"),
+            new Signature(
+                    "PAR1\025",
+                    "Parquet, which only the commands read, and only from a file: not from a pipe, nor in gzip"),
             new Signature("Obj\001", "an Avro file, which is not read; save it as CSV or NDJSON"),
             new Signature("?\0?\0", "UTF-16 without a byte-order mark, or not text; save it as UTF-8"),
             new Signature("\0?\0?", "UTF-16 without a byte-order mark, or not text; save it as UTF-8"));

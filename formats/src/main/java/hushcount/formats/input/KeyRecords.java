@@ -21,6 +21,8 @@ public final class KeyRecords {
     private final boolean keepsSpaces;
     private final UnseenNames unseen;
     private final List<String> values = new ArrayList<>();
+    private final List<String> doubts = new ArrayList<>();
+    private final AlteredIds alteredIds = new AlteredIds(doubts::add);
     private @Nullable ParsedEvent record;
     private long trimmedKeys;
     private long nullWords;
@@ -45,6 +47,7 @@ public final class KeyRecords {
         }
         record = next;
         unseen.note(next);
+        alteredIds.note(next);
         values.clear();
         for (int field = 0; field < layout.fieldCount(); field++) {
             values.add(textOf(next, field));
@@ -111,6 +114,7 @@ public final class KeyRecords {
     /** Sentences that tell the user what was not read as it stood. */
     public List<String> notes() {
         return Stream.of(
+                        doubts,
                         note(
                                 trimmedKeys,
                                 "Keys read without their outer spaces: %,d. If events have those too, give --keep-spaces."),

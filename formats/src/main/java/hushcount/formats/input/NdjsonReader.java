@@ -24,7 +24,7 @@ final class NdjsonReader implements EventReader {
         while (input.at(0) != Input.END) {
             line++;
             input.skipByteOrderMark();
-            int length = input.lineFeed();
+            int length = lineEnd();
             if (input.at(length) == Input.TOO_FAR) {
                 input.skipLine();
                 return parser.tooLong(line);
@@ -37,5 +37,22 @@ final class NdjsonReader implements EventReader {
             }
         }
         return null;
+    }
+
+    /** A carriage return is white space to JSON, so it ends a line only before an object that cannot be a value. */
+    private int lineEnd() throws IOException {
+        int end = input.find(0, '\n', '\r');
+        while (input.at(end) == '\r' && (input.at(end + 1) != '{' || awaitsValue(end))) {
+            end = input.find(end + 1, '\n', '\r');
+        }
+        return end;
+    }
+
+    private boolean awaitsValue(int offset) throws IOException {
+        int last = offset;
+        while (last > 0 && Input.isBlank(input.at(last))) {
+            last--;
+        }
+        return "[,:".indexOf(input.at(last)) >= 0;
     }
 }

@@ -40,6 +40,13 @@ public final class ParsedEvent {
             return length;
         }
 
+        /** The text must be no longer than the one that it replaces, or than the limit. */
+        void set(String text) {
+            byte[] encoded = text.getBytes(UTF_8);
+            System.arraycopy(encoded, 0, bytes, 0, encoded.length);
+            length = encoded.length;
+        }
+
         @Override
         public String toString() {
             return new String(bytes, 0, Math.max(length, 0), UTF_8);
@@ -103,7 +110,19 @@ public final class ParsedEvent {
     }
 
     int sourceOfField(int index) {
-        return chosen[EventLayout.FIRST_FIELD_PART + index];
+        return sourceOfPart(EventLayout.FIRST_FIELD_PART + index);
+    }
+
+    int sourceOfPart(int part) {
+        return chosen[part];
+    }
+
+    Value value(int source) {
+        return values[source];
+    }
+
+    EventLayout layout() {
+        return layout;
     }
 
     /** Whether the record names the source at all, if only as null. */

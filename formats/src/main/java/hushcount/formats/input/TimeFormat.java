@@ -26,6 +26,8 @@ public final class TimeFormat {
 
     private static final String EXAMPLE = "RFC 3339, such as 2026-03-06T05:00:07Z";
     private static final Pattern NUMBER = Pattern.compile("-?[0-9]{1,30}(\\.[0-9]{1,30})?([eE][+-]?[0-9]{1,2})?");
+    private static final Pattern OTHER_SPELLINGS =
+            Pattern.compile("[\u00A0\u2009\u202F]|sept(?![a-z])|[ap]\\.m\\.", Pattern.CASE_INSENSITIVE);
     // The wrong unit is off by a factor of 1,000 or more, so it always falls outside these years.
     private static final BigDecimal YEAR_2000 = BigDecimal.valueOf(946_684_800_000L);
     private static final BigDecimal YEAR_2200 = BigDecimal.valueOf(7_258_118_400_000L);
@@ -75,7 +77,7 @@ public final class TimeFormat {
                 ? null
                 : new DateTimeFormatterBuilder()
                         .parseCaseInsensitive()
-                        .appendPattern(pattern)
+                        .appendPattern(inPlainSpelling(pattern))
                         .parseDefaulting(ChronoField.ERA, 1)
                         .toFormatter(Locale.US)
                         .withResolverStyle(ResolverStyle.STRICT);
@@ -84,6 +86,17 @@ public final class TimeFormat {
                     + " in 'dd/MM/yyyy HH:mm:ss', with no %, and mind the case: DD, YYYY and hh mean something else");
         }
         return new TimeFormat(unit, zone, formatter, true);
+    }
+
+    /** Browsers and Java put a narrow no-break space before AM, Britain writes Sept, and Canada a.m. */
+    public static String inPlainSpelling(String time) {
+        return OTHER_SPELLINGS.matcher(time).replaceAll(found -> switch (Character.toLowerCase(
+                found.group().charAt(0))) {
+            case 's' -> "Sep";
+            case 'a' -> "AM";
+            case 'p' -> "PM";
+            default -> " ";
+        });
     }
 
     private static boolean readsBackWhatItWrites(DateTimeFormatter formatter) {
@@ -153,7 +166,7 @@ public final class TimeFormat {
         TemporalAccessor parsed;
         LocalDateTime local;
         try {
-            parsed = formatter.parse(text);
+            parsed = formatter.parse(inPlainSpelling(text));
             local = LocalDateTime.from(parsed);
         } catch (DateTimeException e) {
             throw refusal(text, "is not a date and time in the given format", "check --time-format");

@@ -4,18 +4,23 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
-import hushcount.fixtures.KnownBug;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** CSV as databases, careless writers and {@code cat} leave it. */
 class CsvDumpsTest {
     private static final String HEADER = "event_id,user,time,track,region\n";
     private static final EventLayout PLAIN = EventLayout.standard(List.of("track", "region"));
+    private static final EventLayout SPARE =
+            EventLayout.standard(List.of("track", "region")).withHabits(Set.of(CsvHabit.SPARE_SEPARATOR));
 
     @Test
     void aNullGivesWayToAFallback() throws IOException {
@@ -40,18 +45,40 @@ class CsvDumpsTest {
                 .containsExactly("b", "c");
     }
 
-    @Test
-    void oneRowProvesNoHabitOfEndingInASeparatorAndAsManyNarrowerOnesEndIt() throws IOException {
-        String header = "event_id,user,time,track,region,playlist\n";
-        String moved = "e,u,@,Hello, World,US,\n";
+    @ParameterizedTest
+    @ValueSource(strings = {"Hello, World,US,", "10,000 Days,US,", "10,000 Days,US,p", "1,2,3,,"})
+    void aSplitRowIsRefusedHoweverManyOthersAreSplitAlike(String cells) throws IOException {
+        for (int rows : List.of(1, 2, 40)) {
+            String moved = ("e,u,@," + cells + "\n").repeat(rows);
+            assertThat(tracks(PLAIN, "event_id,user,time,track,region,playlist\n" + moved))
+                    .hasSize(rows)
+                    .containsOnly("invalid");
+        }
+    }
 
-        assertThat(tracks(PLAIN, header + moved)).containsExactly("invalid");
-        assertThat(tracks(PLAIN, header + "e,u,@,a,US,,\n".repeat(20) + "e,u,@,b,US,\n".repeat(20) + moved))
-                .endsWith("b", "invalid");
-        assertThat(tracks(PLAIN, header + moved + moved + "e,u,@,b,US,\n" + moved))
-                .containsExactly("invalid", "invalid", "b", "invalid");
-        assertThat(tracks(PLAIN, "event_id,user,time,track,region\ne,u,@,a,US,\n"))
-                .containsExactly("a");
+    @Test
+    void soIsOneThatLacksItsLastValueOrWhoseHeaderASpreadsheetHasWidened() throws IOException {
+        assertThat(tracks(PLAIN, HEADER + "e,u,@,10,000 Days,\n".repeat(2))).containsExactly("invalid", "invalid");
+        assertThat(tracks(PLAIN, HEADER.strip() + ",\ne,u,@,10,000 Days,US\ne,u,@,a,US,\n"))
+                .containsExactly("invalid", "a");
+    }
+
+    @Test
+    void aRowsVerdictDependsOnNoOtherRow() throws IOException {
+        Map<String, String> verdicts =
+                Map.of("e,u,@,a,US,p", "a", "e,u,@,b,US,", "b", "e,u,@,10,000 Days,US,", "invalid", "e,u,@", "invalid");
+        List<String> kinds = verdicts.keySet().stream().sorted().toList();
+        Random random = new Random(326);
+        for (int file = 0; file < 200; file++) {
+            List<String> rows = random.ints(1 + random.nextInt(40), 0, kinds.size())
+                    .mapToObj(kinds::get)
+                    .toList();
+            for (String end : List.of("\n", ",\n")) {
+                EventLayout layout = end.equals("\n") ? PLAIN : SPARE;
+                assertThat(tracks(layout, HEADER.strip() + ",playlist\n" + String.join(end, rows) + end))
+                        .isEqualTo(rows.stream().map(verdicts::get).toList());
+            }
+        }
     }
 
     @Test
@@ -80,7 +107,7 @@ class CsvDumpsTest {
         String rows = "e,u,@,a,US,\n".repeat(20);
 
         for (String narrower : List.of("e,@,b,US,\n", "e,u,@,b,US\n")) {
-            assertThat(tracks(PLAIN, HEADER + rows + narrower + rows))
+            assertThat(tracks(SPARE, HEADER + rows + narrower + rows))
                     .filteredOn("a"::equals)
                     .hasSize(40);
         }
@@ -90,7 +117,7 @@ class CsvDumpsTest {
     void norDoesAShortRowAmongTheFirst() throws IOException {
         String rows = "e,u,@,a,US,\n".repeat(10);
 
-        assertThat(tracks(PLAIN, HEADER + rows + "e,@,b,US,\n" + rows))
+        assertThat(tracks(SPARE, HEADER + rows + "e,@,b,US,\n" + rows))
                 .filteredOn("a"::equals)
                 .as("the sound rows")
                 .hasSize(20);
@@ -98,29 +125,18 @@ class CsvDumpsTest {
 
     @Test
     void norOneThatComesFirstOrBesideAnUnreadLastColumn() throws IOException {
-        assertThat(tracks(PLAIN, HEADER + "e,u,@,US,\n" + "e,u,@,a,US,\n".repeat(2)))
+        assertThat(tracks(SPARE, HEADER + "e,u,@,US,\n" + "e,u,@,a,US,\n".repeat(2)))
                 .containsExactly("invalid", "a", "a");
         String header = "event_id,user,time,track,region,playlist\n";
-        assertThat(tracks(PLAIN, header + "e,@,b,US,p,\n" + "e,u,@,a,US,p,\n".repeat(2)))
+        assertThat(tracks(SPARE, header + "e,@,b,US,p,\n" + "e,u,@,a,US,p,\n".repeat(2)))
                 .containsExactly("invalid", "a", "a");
-    }
-
-    @Test
-    void titlesThatWereSplitBeforeASpaceProveNoHabit() throws IOException {
-        String header = "event_id,user,time,track,region,playlist\n";
-        assertThat(tracks(PLAIN, header + "e,u,@,Hello, World,US,\n".repeat(40)))
-                .containsOnly("invalid");
-        assertThat(tracks(
-                        PLAIN,
-                        header + "e,u,@,a,US, my mix,\n" + "e,u,@,a,US,p,\n".repeat(2) + "e,u,@,a,US, my mix,\n"))
-                .containsOnly("a");
     }
 
     @Test
     void aPaddedColumnSpoilsNoRowThatEndsInASeparator() throws IOException {
-        for (String header : List.of("event_id,user,time,track,ms,region\n", "event_id,user,time,track,ms,note\n")) {
-            assertThat(tracks(layout(Map.of(), List.of()), header + "e, 7,@,a,   42,US,\n".repeat(3)))
-                    .containsOnly("a");
+        for (String header :
+                List.of("event_id,user,time,track,ms,region\n", "event_id,user,time,track,region,note\n")) {
+            assertThat(tracks(SPARE, header + "e, 7,@,a,   42,US,\n".repeat(3))).containsOnly("a");
         }
     }
 
@@ -130,14 +146,6 @@ class CsvDumpsTest {
         String rows = "event_id,user,time,seen,track,note\n" + moved + "e,u,,@,a,\n" + moved + "e,u,,@,b,\n";
         assertThat(tracks(layout(Map.of("time", List.of("time", "seen")), List.of()), rows))
                 .containsExactly("invalid", "a", "invalid", "b");
-    }
-
-    @Test
-    @KnownBug(ids = "A326", shownBy = "rows that are all split alike")
-    void norDoThoseWithoutASpace() throws IOException {
-        assertThat(tracks(PLAIN, "event_id,user,time,track,region,playlist\n" + "e,u,@,10,000 Days,US,\n".repeat(2)))
-                .as("rows that are all split alike")
-                .containsOnly("invalid");
     }
 
     @Test

@@ -111,6 +111,13 @@ class EventReaderTest {
         assertThat(events).extracting(READ::equals).containsExactly(false, true, false, true);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"\r", "\r\r", " \r"})
+    void aCarriageReturnEndsALineBetweenRecordsButNotInsideOne(String end) throws IOException {
+        String inside = json("\"t\",\r\"more\":\r{\"a\":[\r{},\r{}]}");
+        assertThat(read(GOOD + end + inside + end + GOOD + end, null)).containsExactly(READ, READ, READ);
+    }
+
     @Test
     void limitsAreExactAndNamed() throws IOException {
         String lines = String.join(

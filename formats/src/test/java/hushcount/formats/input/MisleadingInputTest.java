@@ -15,6 +15,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +29,20 @@ import org.junit.jupiter.params.provider.ValueSource;
 class MisleadingInputTest {
     private static final EventLayout FROM_OPTIONS =
             new EventLayout(List.of("track"), Map.of(), List.of(), TimeFormat.fromOptions(null, null, null), true);
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            MMM d, yyyy, h:mm:ss a z|Sep 6, 2026, 4:59:00\u202FPM UTC
+            MMM d, yyyy, h:mm:ss\u202Fa z|Sep 6, 2026, 4:59:00\u202FPM UTC
+            d MMM yyyy HH:mm z|6 Sept 2026 16:59 UTC
+            d MMMM yyyy HH:mm z|6\u00A0September 2026 16:59 UTC
+            yyyy-MM-dd, h:mm a z|2026-09-06, 4:59 p.m. UTC
+            """)
+    void aTimeIsReadAsLocalesSpellIt(String pattern, String time) {
+        byte[] text = time.getBytes(UTF_8);
+        assertThat(TimeFormat.fromOptions(null, null, pattern).parseMillis(text, text.length))
+                .isEqualTo(Instant.parse("2026-09-06T16:59:00Z").toEpochMilli());
+    }
 
     @Test
     void everyRecordOfATopicMayStartWithAByteOrderMark() {
@@ -110,8 +125,7 @@ class MisleadingInputTest {
     }
 
     @ParameterizedTest
-    @ValueSource(
-            strings = {"album\n%2$s\n%1$s\n%1$s", "album\r\n%2$s,\r\n%1$s,\r\n%1$s,", "album,\n%2$s,\n%1$s,\n%1$s,"})
+    @ValueSource(strings = {"album\n%2$s\n%1$s\n%1$s", "album\r\n%2$s\r\n%1$s\r\n%1$s", "album,\n%2$s,\n%1$s,\n%1$s,"})
     void aRowWiderThanTheOthersIsRefusedThoughItsLastCellIsEmpty(String shape) throws IOException {
         List<String> events = read("event_id,user,time,track," + shape.formatted("e,u,@,t,", "e,u,@,Hello, Harbour,"));
         assertThat(events).hasSize(3).endsWith(READ, READ);
@@ -119,8 +133,10 @@ class MisleadingInputTest {
     }
 
     @Test
-    void everyRowMayEndWithASeparator() throws IOException {
-        assertThat(read(HEADER + "e,u,t,@,\n".repeat(40))).hasSize(40).containsOnly(READ);
+    void rowsThatEndInASeparatorAreToldOfTheirOption() throws IOException {
+        assertThat(read(HEADER + "e,u,t,@,\n".repeat(40)))
+                .hasSize(40)
+                .allMatch(problem -> problem.contains("--csv spare-separator"));
     }
 
     @Test
@@ -292,7 +308,7 @@ class MisleadingInputTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"e,u,NA", "e,007,007", "1E5,1E5,1E5", "e,u,2.0", "e,1234.5670,None", "e,\"NULL\",t"})
+    @ValueSource(strings = {"e,u,NA", "e,007,007", "1E5,1E5,1E5", "e,u,2.5", "e,1234.5670,None", "e,\"NULL\",t"})
     void textThatOnlyResemblesItIsRead(String cells) throws IOException {
         assertThat(read(HEADER + cells + ",@"))
                 .containsExactly(cells.replace(',', '|').replace("\"", "") + "|" + TIME);

@@ -10,16 +10,23 @@ import java.util.List;
  * @param counted those that were counted in the period
  * @param movedIn those of them that happened before it
  * @param movedOut those that happened in the period and were counted after it
+ * @param backlogIn more that moved in, with the long delays that only an outage causes. They are kept apart so that their classes'
+ *     noise does not hide the usual delays.
+ * @param backlogOut the same for those that moved out
  */
-public record DelayedEvents(Noisy counted, Noisy movedIn, Noisy movedOut) {
+public record DelayedEvents(Noisy counted, Noisy movedIn, Noisy movedOut, Noisy backlogIn, Noisy backlogOut) {
     /** Events are many from this share of the period's on. That is three minutes of an hour. */
     private static final double MANY = 0.05;
 
     /** Fewer sampled events than this are never many, even without noise. */
     private static final int FEWEST = 5;
 
-    /** In standard deviations. Noise alone marks about one period in 16,000. */
+    /** In standard deviations. Noise alone marks about one period in 8,000. */
     private static final double SURE = 4;
+
+    public DelayedEvents(Noisy counted, Noisy movedIn, Noisy movedOut) {
+        this(counted, movedIn, movedOut, Noisy.ZERO, Noisy.ZERO);
+    }
 
     /** A published figure, or a sum of such, and the variance of its noise. */
     public record Noisy(double value, double variance) {
@@ -95,12 +102,16 @@ public record DelayedEvents(Noisy counted, Noisy movedIn, Noisy movedOut) {
     /** Adds another day's part. */
     public DelayedEvents plus(DelayedEvents other) {
         return new DelayedEvents(
-                counted.plus(other.counted), movedIn.plus(other.movedIn), movedOut.plus(other.movedOut));
+                counted.plus(other.counted),
+                movedIn.plus(other.movedIn),
+                movedOut.plus(other.movedOut),
+                backlogIn.plus(other.backlogIn),
+                backlogOut.plus(other.backlogOut));
     }
 
     /** Whether many events moved into the period or out of it, beyond what noise explains. */
     public boolean areMany() {
-        return isMany(movedIn) || isMany(movedOut);
+        return hasMany() || withBacklogs().hasMany();
     }
 
     /**
@@ -108,7 +119,23 @@ public record DelayedEvents(Noisy counted, Noisy movedIn, Noisy movedOut) {
      * out does not, so an outage in one country leaves the other large ones unmarked.
      */
     public boolean areManyBeside(DelayedEvents everyones) {
-        return areMany() || (everyones.areMany() && !(isSurelyFew(movedIn) && isSurelyFew(movedOut)));
+        return areMany()
+                || (everyones.hasMany() && !hasSurelyFew())
+                || (everyones.withBacklogs().hasMany()
+                        && !everyones.hasMany()
+                        && !withBacklogs().hasSurelyFew());
+    }
+
+    private DelayedEvents withBacklogs() {
+        return new DelayedEvents(counted, movedIn.plus(backlogIn), movedOut.plus(backlogOut));
+    }
+
+    private boolean hasMany() {
+        return isMany(movedIn) || isMany(movedOut);
+    }
+
+    private boolean hasSurelyFew() {
+        return isSurelyFew(movedIn) && isSurelyFew(movedOut);
     }
 
     private boolean isMany(Noisy moved) {

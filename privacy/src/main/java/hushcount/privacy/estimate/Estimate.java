@@ -66,6 +66,24 @@ public record Estimate(
                 withholdsGuess || other.withholdsGuess);
     }
 
+    /** With room above for so many events of which none was counted. */
+    public Estimate withUnseen(double events) {
+        return events <= 0
+                ? this
+                : new Estimate(
+                        value,
+                        variance,
+                        biasDown,
+                        Math.abs(biasUp) + events,
+                        new UpperEnd(upperEnd.variance, Math.abs(upperEnd.bias) + events),
+                        timingBias,
+                        refusedShare,
+                        weight,
+                        unbounded,
+                        holdsGuess,
+                        withholdsGuess);
+    }
+
     /** Whether the value is a guess. A sum is judged as a whole, so a few small keys do not spoil it. */
     public boolean saturated() {
         return unbounded || (holdsGuess && mayBeFarOff(value, variance, mostDown(), upperEnd));

@@ -412,7 +412,6 @@ class EstimateErrorsTest {
     }
 
     @Test
-    @KnownBug(ids = "A573", shownBy = "outside the interval")
     void soDoesAKeyOfASpansLastMinutesWhereAllRanOutTogether() {
         Calibration fixed = Calibration.of(Parameters.DEFAULT.withCaps(Caps.DEFAULT.fixed()));
         int paceThatLasts20Minutes = Caps.DEFAULT.points() * MINUTES / 20;
@@ -492,12 +491,29 @@ class EstimateErrorsTest {
     }
 
     @Test
-    @KnownBug(ids = "A43", shownBy = "outside the interval")
     void soIsAKeyOfAFewHundredVeryHeavyListeners() {
         List<SimulatedDay> days = days(draw -> new SimulatedDay(CALIBRATION, 3000, 300, 300, draw, 0, 0)
                 .asRegionBeside(new SimulatedDay(CALIBRATION, 92, 2e6, SAMPLE, draw, 0, 0)));
 
         assertInside("its total", read(days, day -> totals(day.playedOnly(0, 24, 0.02))));
+    }
+
+    @Test
+    void aRegionOfSomeThousandsIsShownAndATinyOneDoesNotSpoilASum() {
+        for (SimulatedDay day : days(draw -> new SimulatedDay(CALIBRATION, 92, 2e6, SAMPLE, draw, 0, 0))) {
+            Reading large = new SimulatedDay(CALIBRATION, 92, 10_000, SAMPLE)
+                    .asRegionBeside(day)
+                    .playedOnly(0, 24, BELOW_KEY_CAP, LAST);
+            Reading tiny = new SimulatedDay(CALIBRATION, 92, 300, 300)
+                    .asRegionBeside(day)
+                    .playedOnly(0, 24, BELOW_KEY_CAP, LAST);
+            Estimate sum = large.estimate().plus(tiny.estimate());
+
+            assertThat(tiny.estimate().withheld()).isTrue();
+            assertThat(large.estimate().withheld()).isFalse();
+            assertThat(sum.withheld()).isFalse();
+            assertThat(sum.high()).isBetween(large.raw() + tiny.raw(), 2 * large.raw());
+        }
     }
 
     @Test

@@ -1,11 +1,15 @@
 package hushcount.server.admin;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.Nulls;
 import hushcount.server.identity.NodeAddress;
 import hushcount.server.identity.Token;
 import hushcount.server.settings.Settings;
+import hushcount.server.view.Incident;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -25,6 +29,9 @@ import java.util.Optional;
     @JsonSubTypes.Type(name = "begin-maintenance", value = AdminRequest.BeginMaintenance.class),
     @JsonSubTypes.Type(name = "end-maintenance", value = AdminRequest.EndMaintenance.class),
     @JsonSubTypes.Type(name = "show-maintenance", value = AdminRequest.ShowMaintenance.class),
+    @JsonSubTypes.Type(name = "add-incident", value = AdminRequest.AddIncident.class),
+    @JsonSubTypes.Type(name = "remove-incident", value = AdminRequest.RemoveIncident.class),
+    @JsonSubTypes.Type(name = "list-incidents", value = AdminRequest.ListIncidents.class),
     @JsonSubTypes.Type(name = "show-trouble", value = AdminRequest.ShowTrouble.class),
     @JsonSubTypes.Type(name = "give-up", value = AdminRequest.GiveUp.class),
     @JsonSubTypes.Type(name = "give-up-days", value = AdminRequest.GiveUpDays.class),
@@ -60,12 +67,15 @@ public sealed interface AdminRequest {
             case RetireJoinSecrets _ -> Optional.of("join secrets");
             case FinalizeUpgrade _ -> Optional.of("upgrade");
             case TakeOverStore _ -> Optional.of("store");
+            case AddIncident(Incident incident) -> Optional.of("incident " + incident.spelt());
+            case RemoveIncident(Incident incident) -> Optional.of("incident " + incident.spelt());
             case BeginMaintenance _, EndMaintenance _ -> Optional.of("maintenance");
             case GiveUpDays _, DeclareLost _, DeclareMoved _, SkipStoreCheck _, Claim _, Begin _, AbandonDay _ ->
                 Optional.of("recovery");
             case SetClock _,
                     ShowUpgrade _,
                     ShowMaintenance _,
+                    ListIncidents _,
                     ShowTrouble _,
                     ListRemovedNodes _,
                     ListTokens _,
@@ -106,6 +116,12 @@ public sealed interface AdminRequest {
 
     record ShowMaintenance() implements AdminRequest {}
 
+    record AddIncident(Incident incident) implements AdminRequest {}
+
+    record RemoveIncident(Incident incident) implements AdminRequest {}
+
+    record ListIncidents() implements AdminRequest {}
+
     /** Answered with a {@link Trouble}. */
     record ShowTrouble() implements AdminRequest {}
 
@@ -118,7 +134,22 @@ public sealed interface AdminRequest {
     /** The ids that can never be used again. */
     record ListRemovedNodes() implements AdminRequest {}
 
-    record DeclareLost(int shard, String survivor) implements AdminRequest {}
+    /**
+     * Has a ledger shard go on from one copy.
+     *
+     * @param gone the nodes that were silent when the operator decided. It is refused if one of the shard's is back. None below level 6.
+     */
+    record DeclareLost(
+            int shard,
+            String survivor,
+
+            @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_EMPTY)
+            List<String> gone)
+            implements AdminRequest {
+        public DeclareLost(int shard, String survivor) {
+            this(shard, survivor, List.of());
+        }
+    }
 
     /** The operator's word that the copied folders are the newest, and that their originals will never run again. */
     record DeclareMoved() implements AdminRequest {}
@@ -139,7 +170,25 @@ public sealed interface AdminRequest {
     /** The operator's word that no earlier cluster of the same folders ran on the day on which this one was created. */
     record Begin() implements AdminRequest {}
 
-    record AbandonDay(LocalDate day) implements AdminRequest {}
+    /**
+     * It carries the trouble that the operator saw, from level 6 on, and is refused once that is over.
+     *
+     * @param gone the silent nodes that held the release up
+     * @param halted whether it was a halt
+     */
+    record AbandonDay(
+            LocalDate day,
+
+            @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_EMPTY)
+            List<String> gone,
+
+            @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+            boolean halted)
+            implements AdminRequest {
+        public AbandonDay(LocalDate day) {
+            this(day, List.of(), false);
+        }
+    }
 
     record CreateToken(Token token) implements AdminRequest {}
 

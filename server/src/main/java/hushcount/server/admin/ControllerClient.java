@@ -1,6 +1,7 @@
 package hushcount.server.admin;
 
 import hushcount.server.view.View;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -20,4 +21,10 @@ public interface ControllerClient {
      * @param operator the name of the caller's token, for the audit log
      */
     CompletableFuture<JsonNode> admin(String operator, AdminRequest request, @Nullable Ticket ticket);
+
+    /** The body of {@code GET /v1/challenge}. The future fails with {@link Refusal} unless the cluster may lack its tokens. */
+    CompletableFuture<JsonNode> challenge();
+
+    /** How much longer a proof of the authority's key stands in for an operator's token; zero if it does not. */
+    CompletableFuture<Duration> standIn(String proof);
 }

@@ -1,6 +1,8 @@
 package hushcount.server.admin;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import hushcount.server.bucket.Bucket;
 import hushcount.server.identity.NodeAddress;
 import hushcount.server.identity.Token;
@@ -53,6 +55,7 @@ public interface DayBackups {
      * @param counterShards of the first day; no day has fewer
      * @param days the closed ones that have a release, oldest first
      * @param releasesByDay a fingerprint that differs if another history published the day, or it ended at another minute
+     * @param wholeReleasesByDay for a day that was cut back, the fingerprint that it will have if its end returns; none below level 6
      * @param givenUpShardsByDay those that cannot be backed up, since the operator has accepted their loss
      * @param controller the name of the controller's file; null while the cluster is halted. A cluster that is created
      *     again or abandons a day takes a new name, so a backup of it replaces no record of what it has lost.
@@ -66,6 +69,10 @@ public interface DayBackups {
             List<LocalDate> days,
             Map<LocalDate, Integer> counterShardsByDay,
             Map<LocalDate, String> releasesByDay,
+
+            @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_EMPTY)
+            Map<LocalDate, String> wholeReleasesByDay,
+
             Map<LocalDate, List<Integer>> givenUpShardsByDay,
             @Nullable String controller,
             @Nullable String catalogue,

@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param room how much further copies may take. The memory includes what open slots hold, since they give way, and is also all
  *     that they may have. The disk's is negative once its reserve is in use.
  * @param backlogs those of its ledgers and counters that are over their limits, in words for the operator
- * @param prices null below level 5, and while no day has any
- * @param unanswered null below level 5, and while all answer
+ * @param prices null while no day has any
+ * @param unanswered null while all answer
  */
 public record NodeReport(
         String node,

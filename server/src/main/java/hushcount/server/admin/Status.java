@@ -20,8 +20,8 @@ import tools.jackson.databind.annotation.JsonNaming;
  * @param withheld why the next release is overdue; null if it is not
  * @param oldestReportSeconds how old the news of some node may be; null while that is unknown
  * @param problems faults that have not stopped releases
- * @param backedUpMinute the newest release that the object store is known to hold whole
- * @param otherStoreWriter the generation of the writer that has the store's folder, if that is not this cluster; never below level 5
+ * @param backedUpMinute the object store is known to hold every retained release up to it, with the settings and the catalogue
+ * @param otherStoreWriter the generation of the writer that has the store's folder, if that is not this cluster
  */
 @JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
 public record Status(
@@ -39,10 +39,11 @@ public record Status(
         List<String> problems,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Instant backedUpMinute,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer otherStoreWriter) {
-    /** It stands in for {@code otherStoreWriter} below level 5, where 4.0.0 would refuse that field. */
-    public static final String STORE_AWAITS_UPGRADE =
-            "nothing is backed up, since the store's folder belongs to a run of this cluster that had finalized its upgrade."
-                    + " Unless this is a rehearsal, run `hushcount admin upgrade finalize`, and then `hushcount admin take-over-store`";
+    /** How the problem of a store that fails begins. */
+    public static final String STORE_IS_BEHIND = "the object store is not up to date: ";
+
+    /** The problem of a halted cluster that has a store. */
+    public static final String NO_BACKUP_WHILE_HALTED = "nothing is backed up until the halt ends";
 
     /** Whether all is in place, so that any one node may be stopped next. */
     public boolean settled() {
@@ -56,7 +57,7 @@ public record Status(
 
     /** Whether nothing is backed up until the operator acts. */
     public boolean needsStoreTakeover() {
-        return otherStoreWriter != null || problems.contains(STORE_AWAITS_UPGRADE);
+        return otherStoreWriter != null;
     }
 
     /** Whether it would show anything that happened to a node so long ago. */

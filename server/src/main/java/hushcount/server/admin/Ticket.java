@@ -3,7 +3,6 @@ package hushcount.server.admin;
 import hushcount.server.view.View;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Dates an order by the controller's state when it was first given. Every copy of the order carries the same ticket, so the
@@ -21,11 +20,8 @@ public record Ticket(long version, int minute, long nonce) {
 
     private static final Pattern TEXT = Pattern.compile("(\\d{1,18})-(\\d{1,9})-(\\p{XDigit}{1,16})");
 
-    /** Null while a node may run release 4, which cannot read one. */
-    public static @Nullable Ticket at(View view, long nonce) {
-        return view.topology().roster().level().admitsRelease4()
-                ? null
-                : new Ticket(view.version(), view.progress().nextMinute(), nonce);
+    public static Ticket at(View view, long nonce) {
+        return new Ticket(view.version(), view.progress().nextMinute(), nonce);
     }
 
     /** Throws {@link Refusal}. */

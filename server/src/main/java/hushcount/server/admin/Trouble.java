@@ -12,7 +12,7 @@ import java.util.Map;
  *
  * @param nodes the silent ones that it is about
  * @param survivors for {@link Kind#LEDGER_WITH_ONE_COPY}, the shards by the node that has their last copy
- * @param forgotten running nodes that a rollback has taken off the roster; none below level 5
+ * @param forgotten running nodes that a rollback has taken off the roster
  */
 public record Trouble(
         Kind kind,
@@ -47,7 +47,14 @@ public record Trouble(
         /** Some published minutes are on no node. */
         LOST_RELEASES,
         /** A dead node's drain waits, since it may hold the last copy of a day. */
-        DRAIN_WAITS
+        DRAIN_WAITS;
+
+        public boolean isHalt() {
+            return switch (this) {
+                case UNCLAIMED, EMPTIED, UNBEGUN, BEGUN_BEFORE, COPIED, DAY_SPOILED, ROLLED_BACK -> true;
+                default -> false;
+            };
+        }
     }
 
     public Trouble(Kind kind, List<String> nodes, Map<String, List<Integer>> survivors) {

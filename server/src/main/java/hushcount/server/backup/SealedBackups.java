@@ -112,14 +112,18 @@ public final class SealedBackups implements DayBackups {
         View view = await(controller.freshView());
         Map<LocalDate, Integer> shardsByDay = new TreeMap<>();
         Map<LocalDate, String> releasesByDay = new TreeMap<>();
+        Map<LocalDate, String> wholeByDay = new TreeMap<>();
         Map<LocalDate, List<Integer>> givenUpByDay = new TreeMap<>();
         for (Day day : view.schedule().days()) {
             Publication closing = day.closing();
             if (closing != null) {
                 LocalDate date = LocalDate.ofEpochDay(day.number());
                 shardsByDay.put(date, day.counterShards());
-                // Backups keep this, so it must stay the same in later releases.
-                releasesByDay.put(date, Token.hash(closing.minute() + " " + closing.digests()));
+                releasesByDay.put(date, fingerprintOf(closing));
+                Publication cutOff = day.cutOff();
+                if (cutOff != null && !view.topology().roster().level().admitsRelease5()) {
+                    wholeByDay.put(date, fingerprintOf(cutOff));
+                }
                 if (!day.givenUpShards().isEmpty()) {
                     givenUpByDay.put(date, day.givenUpShards());
                 }
@@ -131,6 +135,7 @@ public final class SealedBackups implements DayBackups {
                 List.copyOf(shardsByDay.keySet()),
                 shardsByDay,
                 releasesByDay,
+                wholeByDay,
                 givenUpByDay,
                 view.progress().halted()
                         ? null
@@ -139,6 +144,11 @@ public final class SealedBackups implements DayBackups {
                 Optional.ofNullable(view.schedule().store())
                         .map(StoreSettings::address)
                         .orElse(null));
+    }
+
+    /** Backups keep this, so it must stay the same in later releases. */
+    private static String fingerprintOf(Publication end) {
+        return Token.hash(end.minute() + " " + end.digests());
     }
 
     /** For the name of the note beside the cluster's present catalogue. */

@@ -6,6 +6,7 @@ import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.function.Predicate;
 
 /** A folder in an object store. Names are relative to it. The methods block, are thread-safe, and fail if the store falls silent. */
 public interface Bucket {
@@ -25,14 +26,20 @@ public interface Bucket {
     /** The sizes of the objects whose names start so. */
     NavigableMap<String, Long> list(String prefix) throws IOException;
 
-    /** Does nothing if there is no such object. */
+    /**
+     * Does nothing if there is no such object. A bucket with versioning keeps a marker of each deletion, which every later listing must
+     * step over. So the marker and the old versions go too, as far as the keys allow.
+     */
     void delete(String name) throws IOException;
 
-    /** The names that start so and sort before {@code end}, of which the bucket has a present or an old version. */
+    /** The names that start so and sort before {@code end}, of which the bucket has a present or an old version, or a marker. */
     NavigableSet<String> listEverKept(String prefix, String end) throws IOException;
 
     /** Deletes what a bucket with versioning has kept of the objects whose names start so. */
     void deleteAllVersions(String prefix) throws IOException;
+
+    /** Erases the markers and old versions of at most so many objects that were deleted before. Returns of how many. */
+    int eraseDeleted(String prefix, Predicate<String> isUseless, int most) throws IOException;
 
     boolean has(String name) throws IOException;
 

@@ -495,6 +495,29 @@ public final class Catalogue {
                         .noneMatch(earlier -> earlier.item.equals(row.item) && earlier.has(wanted) && shows(earlier));
     }
 
+    /** Every row that the scope shows, of the file's own edition. A scope's column is searched by its index. */
+    public Stream<Row> allRows() {
+        for (String column : columns()) {
+            List<String> values = scope.where().get(column);
+            if (values != null) {
+                return values.stream().distinct().flatMap(value -> allRowsWith(column, value));
+            }
+        }
+        return IntStream.iterate(0, offset -> skip(file, offset, 1 + storedDetails))
+                .limit(summary.rows)
+                .mapToObj(this::rowAt)
+                .filter(this::shows);
+    }
+
+    /** Those of {@link #allRows} with a name. Each is read just once, since its item's other rows do not matter. */
+    public Stream<Row> allRowsWith(String column, String name) {
+        Map<String, String> wanted = Map.of(column, name);
+        return searchesFor(wanted).stream()
+                .flatMapToInt(search -> matchesOf(search).present)
+                .mapToObj(this::rowAt)
+                .filter(row -> row.has(wanted) && shows(row));
+    }
+
     public Stream<String> items() {
         return IntStream.range(0, places())
                 .map(place -> (int) entry(0, place))

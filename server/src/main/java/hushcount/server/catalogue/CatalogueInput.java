@@ -1,14 +1,18 @@
 package hushcount.server.catalogue;
 
 import hushcount.formats.input.BadInputException;
+import hushcount.formats.input.CsvHabit;
 import hushcount.formats.input.EventLayout;
 import hushcount.formats.input.KeyRecords;
 import hushcount.server.admin.Refusal;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +32,21 @@ public record CatalogueInput(
         Map<String, String> renamed,
         Map<String, String> separators,
         @Nullable String dateFormat,
-        boolean keepsSpaces) {
+        boolean keepsSpaces,
+        Set<CsvHabit> habits) {
+    /** So many records are read ahead, to see which columns hold lists. */
+    private static final int FIRST_RECORDS = 200;
+
+    private record Cells(List<String> values, List<List<String>> items, long line) {
+        static Cells of(KeyRecords record, int columns) {
+            Cells cells = new Cells(new ArrayList<>(columns), new ArrayList<>(columns), record.line());
+            for (int column = 0; column < columns; column++) {
+                cells.values.add(record.value(column));
+                cells.items.add(record.items(column));
+            }
+            return cells;
+        }
+    }
 
     /** Returns warnings about cells that may mean something else than they were read as. */
     public List<String> copy(InputStream in, CatalogueWriter out) throws IOException {
@@ -53,20 +71,31 @@ public record CatalogueInput(
                         new ListCells(detail, separators.getOrDefault(detail, separators.get(nameColumnOf(detail)))))
                 .toList();
         KeyRecords records = new KeyRecords(
-                in, EventLayout.ofFields(columns, details, renamed).withArrays(), keepsSpaces);
+                in, EventLayout.ofFields(columns, details, renamed).withArrays().withHabits(habits), keepsSpaces);
         List<List<String>> previous = List.of();
-        while (records.next()) {
-            List<List<String>> values = new ArrayList<>(List.of(List.of(records.value(0))));
+        Deque<Cells> ahead = new ArrayDeque<>();
+        while (ahead.size() < FIRST_RECORDS && records.next()) {
+            ahead.add(Cells.of(records, columns.size()));
+        }
+        for (String detail : details) {
+            int index = columns.lastIndexOf(detail);
+            lists.get(Catalogue.DETAILS.indexOf(detail))
+                    .learnFrom(ahead.stream().map(cells -> cells.values.get(index)));
+        }
+        while (!ahead.isEmpty() || records.next()) {
+            Cells record = ahead.isEmpty() ? Cells.of(records, columns.size()) : ahead.remove();
+            List<List<String>> values = new ArrayList<>(List.of(List.of(record.values.getFirst())));
             for (int detail = 0; detail < lists.size(); detail++) {
                 String name = Catalogue.DETAILS.get(detail);
                 int index = columns.lastIndexOf(name);
-                List<String> names =
-                        index > 0 ? lists.get(detail).split(records.value(index), records.items(index)) : List.of("");
-                values.add(name.equals(Catalogue.RELEASED) ? datesOf(names, dates, records.line()) : names);
+                List<String> names = index > 0
+                        ? lists.get(detail).split(record.values.get(index), record.items.get(index), record.line)
+                        : List.of("");
+                values.add(name.equals(Catalogue.RELEASED) ? datesOf(names, dates, record.line) : names);
             }
             // An export repeats a track for each region, and its artists times its regions could pass the limit of
             // rows.
-            if (rowCount(values, records.line()) == 1 || !values.equals(previous)) {
+            if (rowCount(values, record.line) == 1 || !values.equals(previous)) {
                 for (List<String> row : rowsOf(values)) {
                     out.add(row);
                 }
@@ -76,10 +105,7 @@ public record CatalogueInput(
         if (out.rows() == 0) {
             throw new BadInputException("it has no records");
         }
-        return Stream.of(
-                        lists.stream().flatMap(list -> list.note().stream()),
-                        dates.note().stream(),
-                        records.notes().stream())
+        return Stream.of(lists.stream().flatMap(ListCells::notes), dates.note().stream(), records.notes().stream())
                 .flatMap(notes -> notes)
                 .toList();
     }
@@ -146,7 +172,7 @@ public record CatalogueInput(
                             ? ""
                             : dates.read(text)
                                     .orElseThrow(() -> new BadInputException(
-                                            "line %d: \"released\" (%s) must be a date such as 2026-03-06, a month or a year, or fit the pattern of --date-format, such as M/d/yyyy"
+                                            "line %d: \"released\" (%s) must be a date such as 2026-03-06, a month or a year, or fit the pattern of --date-format, such as M/d/yyyy. A time's zone must be an offset or a full name, such as -05:00 or America/New_York"
                                                     .formatted(line, text))));
         }
         return read;

@@ -89,16 +89,15 @@ public final class KeyJudge {
 
     /** Whether all events that the key adds up lie within the scope. */
     public boolean showsEvents(Map<String, String> key) {
-        if (!scope.allowsFieldsOf(key)) {
+        if (!scope.allowsFieldsOf(key) || !tellsItsOwner(key)) {
             return false;
         }
         if (scopedColumns.isEmpty()) {
             return true;
         }
         Map<String, String> details = detailsOf(key);
-        boolean namesItsOwner = key.keySet().containsAll(scopedColumns);
         if (!fromCatalogue || details.isEmpty()) {
-            return namesItsOwner || (key.containsKey(present.field()) && seen.hasRowWith(key, details));
+            return key.keySet().containsAll(scopedColumns) || seen.hasRowWith(key, details);
         }
         Catalogue counted = edition.orElse(null);
         if (counted == null) {
@@ -110,8 +109,16 @@ public final class KeyJudge {
         // A label may have a million tracks, and only those whose records have changed can have left it.
         return remembered(
                 new Question(Part.EVENTS, madeBy, details, new Scope(scope.where(), "")),
-                () -> areStillCovered(
-                        namesItsOwner ? counted.replacedRowsWith(details) : counted.rowsWith(key, details), details));
+                () -> areStillCovered(counted.replacedRowsWith(details), details));
+    }
+
+    /**
+     * Whether the key has an item, or all the columns of the reader's scope. Any other key is hidden whatever it holds. If a label saw
+     * an artist's row as long as all her tracks were its own, the row's absence would tell it that she has signed with a rival.
+     */
+    public boolean tellsItsOwner(Map<String, String> key) {
+        return key.keySet().containsAll(scopedColumns)
+                || key.containsKey(edition.orElse(present).field());
     }
 
     private boolean remembered(Question question, BooleanSupplier answer) {

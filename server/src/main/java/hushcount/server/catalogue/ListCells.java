@@ -1,6 +1,6 @@
 package hushcount.server.catalogue;
 
-import hushcount.formats.Json;
+import hushcount.formats.input.BadInputException;
 import hushcount.formats.input.KeyRecords;
 import java.util.List;
 import java.util.Locale;
@@ -11,7 +11,6 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JacksonException;
 
 /** Splits the cells of one of a catalogue's columns that hold several names, and notices lists that were left whole. */
 final class ListCells {
@@ -23,19 +22,28 @@ final class ListCells {
     /** Titles and albums have semicolons of their own, as "Symphony No. 1; Tragic Overture" does. */
     private static final List<String> SPLIT_BY_DEFAULT = List.of("artist", "artist_id", "label", Catalogue.RELEASED);
 
+    /** In place of a separator, it says that the cells are {@link PrintedLists} whose names may be bare. */
+    private static final String BRACKETS = "[]";
+
     private final String column;
     private final @Nullable Pattern separator;
     /** Null if the user has said how the column is split, or if its lists would change no sum. */
     private final @Nullable Pattern suspect;
 
     private final Map<String, Long> cellsBySuspect = new TreeMap<>();
+    private final boolean isChosen;
+    private boolean holdsBareLists;
     private long filledCells;
+    private long bracketedCells;
+    private String bracketedExample = "";
 
     /** @param chosen the user's separator, or empty text for none */
     ListCells(String column, @Nullable String chosen) {
         this.column = column;
+        isChosen = chosen != null && (chosen.isEmpty() || chosen.equals(BRACKETS));
+        holdsBareLists = BRACKETS.equals(chosen);
         if (chosen != null) {
-            separator = chosen.isEmpty() ? null : Pattern.compile(Pattern.quote(chosen));
+            separator = isChosen ? null : Pattern.compile(Pattern.quote(chosen));
             suspect = null;
         } else {
             separator = SPLIT_BY_DEFAULT.contains(column) ? OWN_SEPARATOR : null;
@@ -48,20 +56,46 @@ final class ListCells {
     }
 
     /**
+     * A name may be in brackets, as {@code [unknown]} is. But a column of lists has every cell in them, so it is one if its first
+     * cells all are, and differ. {@link #split} holds the other cells to that.
+     */
+    void learnFrom(Stream<String> firstCells) {
+        List<String> filled =
+                firstCells.filter(cell -> !cell.isEmpty()).distinct().toList();
+        holdsBareLists |= separator != null
+                && filled.size() > 1
+                && filled.stream().allMatch(cell -> PrintedLists.inAnyForm(cell).isPresent())
+                && !filled.stream()
+                        .allMatch(cell -> PrintedLists.withQuotes(cell).isPresent());
+    }
+
+    /**
      * The cell's names, or empty text alone if it has none.
      *
      * @param items the elements of a JSON array that stood in the cell's place, which are never split further
      */
-    List<String> split(String cell, List<String> items) {
-        List<String> listed = items.isEmpty() ? arrayIn(cell) : items;
-        if (!listed.isEmpty()) {
-            return cleaned(listed.stream());
+    List<String> split(String cell, List<String> items, long line) throws BadInputException {
+        if (!items.isEmpty() || cell.isEmpty()) {
+            return cleaned(items.stream());
+        }
+        filledCells++;
+        Optional<List<String>> listed = holdsBareLists ? PrintedLists.inAnyForm(cell) : PrintedLists.withQuotes(cell);
+        if (listed.isPresent() && (holdsBareLists || separator != null)) {
+            return cleaned(listed.get().stream());
+        }
+        if (holdsBareLists && !isChosen) {
+            throw new BadInputException(("line %1$d: \"%2$s\" is no list in brackets, unlike the cells before it. Give"
+                            + " --split '%2$s=[]' if those are lists, and --split %2$s= if they are names")
+                    .formatted(line, column));
+        }
+        if (listed.isPresent() ? !isChosen : mayBeList(cell)) {
+            bracketedExample = bracketedCells++ == 0 || cell.contains(",") ? cell : bracketedExample;
+            return List.of(cell);
         }
         List<String> names = separator != null && separator.matcher(cell).find()
                 ? cleaned(separator.splitAsStream(cell))
                 : List.of(KeyRecords.withoutOuterSpaces(cell));
-        if (suspect != null && !cell.isEmpty()) {
-            filledCells++;
+        if (suspect != null) {
             names.stream()
                     .map(suspect::matcher)
                     .filter(Matcher::find)
@@ -71,24 +105,11 @@ final class ListCells {
         return names;
     }
 
-    /** Databases write an array into a CSV cell as JSON. */
-    private List<String> arrayIn(String cell) {
-        if (separator == null || !cell.startsWith("[") || !cell.endsWith("]")) {
-            return List.of();
-        }
-        try {
-            String[] names = Json.MAPPER.readValue(cell, String[].class);
-            return names.length == 0
-                    ? List.of("")
-                    : cell.contains("\"")
-                            ? Stream.of(names)
-                                    .map(name -> name == null ? "" : name)
-                                    .toList()
-                            : List.of();
-        } catch (JacksonException name) {
-            // Such as "[unknown]".
-            return List.of();
-        }
+    /** Not "[unknown]; Ada" or "[a]; [b]", which the separator splits. */
+    private boolean mayBeList(String cell) {
+        return (separator != null || holdsBareLists)
+                && List.of("[", "{").contains(PrintedLists.openingBracket(cell))
+                && !OWN_SEPARATOR.matcher(cell).find();
     }
 
     private static List<String> cleaned(Stream<String> names) {
@@ -98,8 +119,29 @@ final class ListCells {
         return filled.isEmpty() ? List.of("") : filled;
     }
 
-    /** A warning, if many cells that were read as one name look like lists. */
-    Optional<String> note() {
+    /** Warnings, if many cells that were read as one name look like lists. */
+    Stream<String> notes() {
+        return Stream.concat(noteOnBrackets().stream(), noteOnSeparators().stream());
+    }
+
+    private Optional<String> noteOnBrackets() {
+        if (bracketedCells == 0
+                || (bracketedCells * SUSPICIOUS_ONE_IN < filledCells && !bracketedExample.contains(","))) {
+            return Optional.empty();
+        }
+        return Optional.of(String.format(
+                Locale.ROOT,
+                "Cells of %1$s that are in brackets, such as %2$.60s, and were each read as one name: %3$,d of %4$,d. If they are lists, %5$s.",
+                column,
+                bracketedExample.replaceAll("\\p{Cntrl}", "?"),
+                bracketedCells,
+                filledCells,
+                PrintedLists.inAnyForm(bracketedExample).isPresent()
+                        ? "store it again with --split '" + column + "=[]'"
+                        : "export their names alone, as in Ada; Bo"));
+    }
+
+    private Optional<String> noteOnSeparators() {
         return cellsBySuspect.entrySet().stream()
                 .max(Map.Entry.comparingByValue())
                 .filter(most -> most.getKey().equals(Catalogue.VALUE_SEPARATOR)

@@ -65,8 +65,7 @@ final class PriceKeeper {
         }
         doubted.removeIf(prices::wasSound);
         lacked.retainAll(Set.copyOf(doubted));
-        boolean isReported = !view.topology().roster().level().admitsRelease4()
-                && view.priceTables().findAny().isPresent();
+        boolean isReported = view.priceTables().findAny().isPresent();
         result = isReported ? new PriceCheck(lacked.containsAll(doubted) ? holders : "", lackedDays(view)) : null;
     }
 

@@ -8,6 +8,7 @@ import hushcount.server.admin.Refusal;
 import hushcount.server.admin.Status;
 import hushcount.server.catalogue.LocalFiles;
 import hushcount.server.control.orders.Administration;
+import hushcount.server.control.orders.Fencing;
 import hushcount.server.control.orders.Maintenance;
 import hushcount.server.control.orders.OrderEnvelope;
 import hushcount.server.control.orders.Protocol.Outcome;
@@ -20,6 +21,7 @@ import hushcount.server.control.placement.PriceCopies;
 import hushcount.server.control.placement.SharedFileCopies;
 import hushcount.server.control.plan.CapPlanner;
 import hushcount.server.control.plan.CataloguePlanner;
+import hushcount.server.control.plan.CeilingGuard;
 import hushcount.server.control.plan.DayPlanner;
 import hushcount.server.control.plan.KnownKeysDrafter;
 import hushcount.server.control.plan.KnownKeysPlanner;
@@ -41,6 +43,7 @@ import hushcount.server.control.state.ControllerState.AuditEntry;
 import hushcount.server.control.status.ClockWatch;
 import hushcount.server.control.status.Diagnosis;
 import hushcount.server.control.status.ShrunkGroups;
+import hushcount.server.control.witness.MarkWait;
 import hushcount.server.control.witness.OutsideWitness;
 import hushcount.server.control.witness.StoreCheck;
 import hushcount.server.counter.copy.DayOrigins;
@@ -54,6 +57,7 @@ import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
@@ -79,7 +83,8 @@ final class ControllerLeader {
             CounterReader counters,
             KnownKeysDrafter drafter,
             LocalFiles files,
-            OutsideWitness store) {}
+            OutsideWitness store,
+            MarkWait.Marker marker) {}
 
     private final Environment env;
     private final Office office;
@@ -90,9 +95,11 @@ final class ControllerLeader {
     private final CutOffEnds cutOffEnds;
     private final RisePlanner rises;
     private final DayPlanner days;
+    private final CeilingGuard ceiling;
     private final WitnessedLog log;
     private final SaltGuard salts;
     private final StoreCheck storeCheck;
+    private final MarkWait markWait;
     private final PlanningRounds planning;
     private final Punctuality punctuality;
     private @Nullable Double lastReleaseLagSeconds;
@@ -121,7 +128,9 @@ final class ControllerLeader {
                 new KnownKeysPlanner(env, office.drafter()),
                 new CataloguePlanner(env, office.files(), nodeReports),
                 state().progress().nextMinute());
+        ceiling = new CeilingGuard(office.founding().genesis().ceiling());
         storeCheck = new StoreCheck(env, office.store());
+        markWait = new MarkWait(env, office.marker());
         salts = new SaltGuard(
                 env,
                 office.peers(),
@@ -144,9 +153,15 @@ final class ControllerLeader {
             }
             log.commit(Calendar.noticeFailedAudit(state(), report));
         }
+        for (Heartbeat heartbeat : heartbeats) {
+            log.commit(Fencing.lift(state(), heartbeat).filter(_ -> hasHeardAllThatRun()));
+        }
         OptionalLong now = now();
         log.commit(expiry.observe(state(), lagMillis(now), steadyMillis()));
-        if (log.commit(Calendar.publish(state(), nodeReports).map(next -> expiry.review(state(), next)))) {
+        sendMark();
+        if (log.commit(Calendar.publish(state(), nodeReports)
+                .filter(_ -> markWait.waitsBecause(state().view()).isEmpty())
+                .map(next -> expiry.review(state(), next)))) {
             punctuality.noteOnTime(steadyMillis());
             lastReleaseLagSeconds = Math.max(
                             0,
@@ -165,10 +180,7 @@ final class ControllerLeader {
         log.commit(new GivenUpShards(state(), nodeReports).takeBackFound());
         log.commit(new PriceCopies(state(), nodeReports).takeBackFound());
         log.commit(Retention.erase(state(), nodeReports));
-        log.commit(new Upgrade(state(), nodeReports)
-                .finish()
-                .map(next -> Retention.recordFormer(state(), next))
-                .map(next -> new StoreOrders(next, nodeReports).keepFolder(env::secureRandom)));
+        finishUpgrade();
         log.commit(new StoreOrders(state(), nodeReports)
                 .nameWriter(env::secureRandom)
                 .filter(_ -> hasHeardAllThatRun()));
@@ -184,6 +196,14 @@ final class ControllerLeader {
         }
     }
 
+    private void finishUpgrade() throws ExecutionException, InterruptedException, TimeoutException {
+        Optional<ControllerState> raised = new Upgrade(state(), nodeReports).finish();
+        if (state().topology().roster().level().predatesRelease5()) {
+            raised = raised.map(next -> Retention.recordFormer(state(), next));
+        }
+        log.commit(raised);
+    }
+
     private void agree() throws ExecutionException, InterruptedException, TimeoutException {
         storeCheck.watch(state().schedule().store(), state().progress());
         log.commit(storeCheck
@@ -197,6 +217,14 @@ final class ControllerLeader {
         }
         if (agreeing.isPresent() && state().progress().agreed() != null) {
             storeCheck.cancel();
+            sendMark();
+        }
+    }
+
+    private void sendMark() throws ExecutionException, InterruptedException, TimeoutException {
+        OptionalInt forgotten = markWait.follow(state().view());
+        if (forgotten.isPresent()) {
+            log.commit(Calendar.noticeRollback(state(), forgotten.getAsInt(), 0));
         }
     }
 
@@ -239,8 +267,7 @@ final class ControllerLeader {
                 lagMillis(now) < 0 ? 0 : Math.max(1, lagMillis(now)) / 1000.0,
                 lastReleaseLagSeconds,
                 overdue()
-                        ? storeCheck
-                                .waitsBecause()
+                        ? waitsForStore()
                                 .filter(_ -> !state().progress().halted())
                                 .map(diagnosis::withheldForStore)
                                 .orElseGet(() -> diagnosis.withheld(salts.replacedSeed()))
@@ -256,7 +283,11 @@ final class ControllerLeader {
                         state().topology(),
                         nodeReports,
                         office.replica().status().members())
-                .addTo(clockWatch.addTo(days.addTo(status), clockKeepers()));
+                .addTo(clockWatch.addTo(
+                        days.addTo(ceiling.problem(state())
+                                .map(status::withProblem)
+                                .orElse(status)),
+                        clockKeepers()));
     }
 
     /** Lets a day's caps rise as they would have in the time that a test clock is about to skip. */
@@ -280,12 +311,13 @@ final class ControllerLeader {
             throws ExecutionException, InterruptedException, TimeoutException {
         log.confirmLead();
         long now = now().orElseThrow(() -> new TimeoutException("waiting for the other nodes' clocks"));
-        Ruling ruling = judge.apply(new Administration(
+        Administration admin = new Administration(
                 state(),
                 nodeReports,
                 now,
                 overdue(),
-                (shard, survivor) -> office.survivorCheck().examine(state(), nodeReports, shard, survivor)));
+                (shard, survivor) -> office.survivorCheck().examine(state(), nodeReports, shard, survivor));
+        Ruling ruling = new Fencing(office.peers(), state(), nodeReports).guard(() -> judge.apply(admin));
         if (ruling.next().version() == state().version()) {
             return ruling.outcome();
         }
@@ -301,8 +333,14 @@ final class ControllerLeader {
         return ruling.outcome();
     }
 
-    StoreCheck storeCheck() {
-        return storeCheck;
+    /** Present while a release waits for the object store, with the reason. */
+    Optional<String> waitsForStore() {
+        return storeCheck.waitsBecause().or(() -> markWait.waitsBecause(state().view()));
+    }
+
+    void goOnWithoutStore() {
+        storeCheck.skip();
+        markWait.excuse();
     }
 
     /** Throws {@link Refusal} while this leader is too new to tell whether a release is withheld. */
@@ -314,8 +352,8 @@ final class ControllerLeader {
     }
 
     private Optional<DayPlan> planOrHandOver(long nowMillis) {
-        Optional<DayPlan> plan = days.next(state(), nowMillis);
-        owesPlan = plan.isEmpty();
+        Optional<DayPlan> plan = ceiling.admit(state(), () -> days.next(state(), nowMillis));
+        owesPlan = plan.isEmpty() && !ceiling.withholds(state());
         if (owesPlan) {
             handOverToOneOf(days.betterPlanners(state()));
         }

@@ -97,6 +97,7 @@ public final class ControllerService implements AutoCloseable {
     private final RosterOffers offers;
     private final ForgottenNodes forgotten;
     private final JoinDesk joins;
+    private final OwnersDesk owners;
     private final SaltKeeper saltKeeper;
     private final Worker worker;
     private volatile @Nullable Replica replica;
@@ -144,6 +145,7 @@ public final class ControllerService implements AutoCloseable {
         forgotten = new ForgottenNodes(env, peers);
         saltKeeper = new SaltKeeper(env);
         joins = new JoinDesk(peers, founding, (operator, judge) -> ask(leader -> leader.enact(operator, judge)));
+        owners = new OwnersDesk(founding.genesis().clusterId(), founding.authority(), env::nanoTime);
         this.worker = new Worker(env, "controller", Urgency.RELEASE, this::step);
         peers.register(PeerMethod.REPORT, this::hear);
         peers.register(PeerMethod.WATCH_VIEW, this::watch);
@@ -155,6 +157,13 @@ public final class ControllerService implements AutoCloseable {
                         Json.write(saltKeeper.answer(Json.read(request, SaltKeeper.Request.class)))));
         peers.registerForAnyCertificate(PeerMethod.STATUS, _ -> status());
         peers.register(PeerMethod.ADMIN, request -> carryOut(Json.read(request, Order.class)));
+        peers.register(
+                PeerMethod.CHALLENGE,
+                _ -> askOwnersDesk(() -> owners.challenge()
+                        .orElseThrow(() ->
+                                new Refusal(409, "The cluster knows its tokens, so no key stands in for them."))));
+        peers.register(
+                PeerMethod.STAND_IN, request -> askOwnersDesk(() -> owners.standIn(Json.read(request, String.class))));
         peers.register(PeerMethod.RESTORE_DAY, request -> restore(Json.read(request, Protocol.Restoration.class)));
         peers.register(PeerMethod.STORE_CATALOGUE, request -> store(Json.read(request, Protocol.NewCatalogue.class)));
         peers.register(PeerMethod.HALT_AS_COPIED, request -> haltAsCopied(Json.read(request, Long.class)));
@@ -286,15 +295,6 @@ public final class ControllerService implements AutoCloseable {
                     retirement,
                     rosters.current().nodes());
         }
-        if (order.request() instanceof AdminRequest.ApplyConfig(Settings next)) {
-            return storeNews
-                    .objectionTo(next)
-                    .thenCompose(objection -> ask(leader -> objection.isEmpty()
-                            ? carryOut(leader, order)
-                            : leader.carryOut(order.operator(), OrderEnvelope.of(order), _ -> {
-                                throw new Refusal(409, objection.get());
-                            })));
-        }
         return ask(leader -> carryOut(leader, order))
                 .thenCompose(answer -> vouchesForCopies(order, answer)
                         ? copies.adoptOn(rosters.current().nodes()).thenApply(_ -> answer)
@@ -320,7 +320,7 @@ public final class ControllerService implements AutoCloseable {
         boolean skips = order.request() instanceof AdminRequest.SkipStoreCheck;
         long before = leader.state().version();
         Protocol.Outcome outcome = leader.carryOut(order.operator(), OrderEnvelope.of(order), admin -> {
-            if (skips && leader.storeCheck().waitsBecause().isEmpty()) {
+            if (skips && leader.waitsForStore().isEmpty()) {
                 throw new Refusal(409, "No release waits for the object store.");
             }
             if (order.request() instanceof AdminRequest.AbandonDay) {
@@ -329,26 +329,43 @@ public final class ControllerService implements AutoCloseable {
                 var _ = admin.decide(order.request());
             }
             if (!(order.request() instanceof AdminRequest.CreateToken && admin.isOwnerWithoutToken(order.operator()))) {
-                founding.admit(order.request(), admin.state().progress());
+                founding.admit(order.request(), admin.state().progress(), owners::provesClaim);
             }
             Administration.Decision decision = Auditing.decide(admin, order.request());
+            if (order.request() instanceof AdminRequest.ApplyConfig(Settings next)) {
+                new StoreOrders(admin.state(), admin.nodeReports())
+                        .requireMoveKeepsEveryDay(next, storeNews::requireDaysIn);
+            }
             return decision.answer() instanceof Trouble found
                     ? new Administration.Decision(decision.next(), null, completed(found, leader))
                     : decision;
         });
         boolean isRepeat = leader.state().version() == before;
         if (skips && outcome.status() == 200 && !isRepeat) {
-            leader.storeCheck().skip();
+            leader.goOnWithoutStore();
         }
         return outcome;
     }
 
     /** With what only the leader's own memory holds. */
     private Trouble completed(Trouble found, ControllerLeader leader) {
-        return found.kind() == Trouble.Kind.DELAYED
-                        && leader.storeCheck().waitsBecause().isPresent()
+        return found.kind() == Trouble.Kind.DELAYED && leader.waitsForStore().isPresent()
                 ? Trouble.of(Trouble.Kind.AWAITS_STORE)
                 : forgotten.addTo(found, leader.state().topology().roster());
+    }
+
+    /** Strangers may ask, so this takes no turn on the leader's thread. */
+    private CompletableFuture<byte[]> askOwnersDesk(Supplier<Object> question) {
+        return asCheckedLeader(_ -> CompletableFuture.supplyAsync(
+                () -> {
+                    updateOwnersDesk();
+                    return Json.write(Protocol.Outcome.of(question));
+                },
+                env::spawn));
+    }
+
+    private void updateOwnersDesk() {
+        Optional.ofNullable(machine.state()).ifPresent(state -> owners.follow(state.progress()));
     }
 
     private CompletableFuture<byte[]> haltAsCopied(long indexAtStart) {
@@ -406,6 +423,7 @@ public final class ControllerService implements AutoCloseable {
 
     private Duration step() throws IOException, InterruptedException {
         saltKeeper.watchClock();
+        updateOwnersDesk();
         followRoster();
         stored.review(rosters.current().version());
         warnIfStuck();
@@ -476,7 +494,8 @@ public final class ControllerService implements AutoCloseable {
                             counters,
                             drafter,
                             files,
-                            store),
+                            store,
+                            view -> storeNews.mark(view).whenComplete((_, _) -> worker.wake())),
                     rosters.current(),
                     reports);
             nodeReports = reports;

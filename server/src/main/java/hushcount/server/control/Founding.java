@@ -8,11 +8,11 @@ import hushcount.server.control.release.Calendar;
 import hushcount.server.control.state.ControllerState;
 import hushcount.server.control.witness.FoundingPermit;
 import hushcount.server.identity.Genesis;
-import hushcount.server.tls.OwnersProof;
 import hushcount.server.view.Progress;
 import hushcount.server.view.Progress.Hold;
 import java.security.PublicKey;
 import java.time.Instant;
+import java.util.function.Predicate;
 
 /**
  * Creates the cluster. Without a {@link FoundingPermit} it may be the second one of these folders, so it passes two stages:
@@ -39,7 +39,7 @@ public record Founding(Genesis genesis, FoundingPermit permit, PublicKey authori
     }
 
     /** Throws {@link Refusal} unless the request may be decided. */
-    void admit(AdminRequest request, Progress progress) {
+    void admit(AdminRequest request, Progress progress, Predicate<String> provesClaim) {
         if (!progress.holds(Hold.UNCLAIMED)
                 || request instanceof AdminRequest.SetClock
                 || request instanceof AdminRequest.ShowTrouble) {
@@ -48,8 +48,9 @@ public record Founding(Genesis genesis, FoundingPermit permit, PublicKey authori
         if (!(request instanceof AdminRequest.Claim(String proof))) {
             throw new Refusal(409, Progress.UNCLAIMED_REASON + " `hushcount status` says what to do.");
         }
-        if (!OwnersProof.holds(proof, authority)) {
-            throw new Refusal(403, "That key is not this cluster's admin/ca.key.");
+        if (!provesClaim.test(proof)) {
+            throw new Refusal(
+                    403, "That key is not this cluster's admin/ca.key, or its proof answers an earlier challenge.");
         }
     }
 }

@@ -58,7 +58,7 @@ final class JoinDesk {
                 .thenCompose(_ -> leader.enact(
                         operator,
                         admin -> envelope.open(admin, _ -> {
-                            founding.admit(order, admin.state().progress());
+                            founding.admit(order, admin.state().progress(), _ -> false);
                             new Joins(admin).requireNoneInUseBefore(order.before(), inUse);
                             return admin.decide(order);
                         })));

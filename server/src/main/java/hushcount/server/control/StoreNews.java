@@ -1,12 +1,19 @@
 package hushcount.server.control;
 
+import hushcount.server.admin.Refusal;
 import hushcount.server.admin.Status;
-import hushcount.server.settings.Settings;
-import java.util.Optional;
+import hushcount.server.control.witness.MarkWait;
+import hushcount.server.settings.StoreAddress;
+import hushcount.server.view.Day;
+import hushcount.server.view.View;
+import java.io.IOException;
+import java.util.List;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 
 /** What the leader's node knows of the object store, into which it backs the cluster up. */
-public interface StoreNews {
+public interface StoreNews extends MarkWait.Marker {
+    /** While the node starts. */
     StoreNews NONE = new StoreNews() {
         @Override
         public Status addTo(Status status) {
@@ -14,13 +21,18 @@ public interface StoreNews {
         }
 
         @Override
-        public CompletableFuture<Optional<String>> objectionTo(Settings next) {
-            return CompletableFuture.completedFuture(Optional.empty());
+        public CompletableFuture<OptionalInt> mark(View view) {
+            return CompletableFuture.failedFuture(new IOException("the controller's leader is starting"));
+        }
+
+        @Override
+        public void requireDaysIn(StoreAddress next, List<Day> days) {
+            throw new Refusal(503, "The controller's leader is starting. Ask again.");
         }
     };
 
     Status addTo(Status status);
 
-    /** Why those settings' store cannot take the present one's place, if it cannot. It must not block. */
-    CompletableFuture<Optional<String>> objectionTo(Settings next);
+    /** Throws {@link Refusal} unless that store is known to have those days whole. It must not block. */
+    void requireDaysIn(StoreAddress next, List<Day> days);
 }

@@ -1,5 +1,6 @@
 package hushcount.server.http;
 
+import hushcount.formats.input.CsvHabit;
 import hushcount.privacy.Parameters;
 import hushcount.server.admin.Refusal;
 import hushcount.server.admin.Ticket;
@@ -8,6 +9,7 @@ import hushcount.server.catalogue.CatalogueInput;
 import hushcount.server.catalogue.CatalogueStore;
 import hushcount.server.catalogue.CatalogueWriter;
 import hushcount.server.read.Access;
+import hushcount.server.read.Names;
 import hushcount.server.read.release.Releases;
 import hushcount.server.view.Day;
 import hushcount.server.view.StoredCatalogue;
@@ -23,13 +25,15 @@ import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Stores, describes and removes the catalogue. */
+/** Stores, describes, searches and removes the catalogue. */
 record CatalogueEndpoints(Releases releases, Access access, CatalogueStore store, TicketDesk tickets) {
     private static final int MOST_BODY_MEBIBYTES = 16 << 10;
+    private static final int USUAL_NAMES = 20;
 
     List<Route> routes() {
         return List.of(
                 Route.get("/v1/catalogue", RequestClass.READ, this::describe),
+                Route.get("/v1/catalogue/names", RequestClass.READ, this::findNames),
                 Route.post(
                         "/v1/catalogue",
                         RequestClass.OPERATE,
@@ -42,6 +46,20 @@ record CatalogueEndpoints(Releases releases, Access access, CatalogueStore store
 
     private void describe(Exchange exchange) {
         exchange.reply().json(description(exchange));
+    }
+
+    private void findNames(Exchange exchange) {
+        Query query = new Query(exchange, Set.of());
+        Names names = access.names(
+                exchange.token(), query.names("columns"), query.integer("n", USUAL_NAMES), new ReadRoom(exchange));
+        String search = Objects.requireNonNullElse(query.option("search"), "");
+        String name = Objects.requireNonNullElse(query.option("name"), "");
+        String id = name.isEmpty() ? null : query.option("id");
+        query.requireNoMore();
+        if (search.isBlank() == name.isEmpty()) {
+            throw new Refusal(400, "Give either search or name.");
+        }
+        exchange.reply().json(Map.of("names", name.isEmpty() ? names.matching(search) : names.called(name, id)));
     }
 
     private Map<String, @Nullable Object> description(Exchange exchange) {
@@ -80,7 +98,9 @@ record CatalogueEndpoints(Releases releases, Access access, CatalogueStore store
         }
         String dateFormat = query.option("date_format");
         boolean keepsSpaces = query.flag("keep_spaces");
-        CatalogueInput input = new CatalogueInput(field, details, query.fields(), separators, dateFormat, keepsSpaces);
+        Set<CsvHabit> habits = CsvHabits.of(query);
+        CatalogueInput input =
+                new CatalogueInput(field, details, query.fields(), separators, dateFormat, keepsSpaces, habits);
         List<String> warnings = new ArrayList<>();
         InputStream body = exchange.body(MOST_BODY_MEBIBYTES, 0);
         store.store(exchange.bearer().name(), null, ticket, file -> {

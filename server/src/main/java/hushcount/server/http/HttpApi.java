@@ -16,7 +16,6 @@ import hushcount.server.view.ClusterView;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.net.InetAddress;
-import java.security.PublicKey;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
@@ -63,7 +62,6 @@ public final class HttpApi implements AutoCloseable {
             NodeConfig config,
             String host,
             SSLContext tls,
-            PublicKey authority,
             ClusterView views,
             ControllerClient controller,
             CounterReader counters,
@@ -79,6 +77,7 @@ public final class HttpApi implements AutoCloseable {
         Access access = new Access(Environment.SYSTEM, releases, counters, catalogue);
         Providers providers = new Providers();
         tickets = new TicketDesk(views, releases);
+        Tokens tokens = new Tokens(views, releases, controller, health, providers);
         routes = Stream.of(
                         new IngestEndpoints(ingest).routes(),
                         new ReadEndpoints(
@@ -102,6 +101,7 @@ public final class HttpApi implements AutoCloseable {
                                 .routes(),
                         new CatalogueEndpoints(releases, access, catalogue, tickets).routes(),
                         tickets.routes(),
+                        tokens.routes(),
                         new BackupEndpoints(backups).routes(),
                         new SignOnEndpoints(releases, providers).routes(),
                         new FileEndpoints().routes())
@@ -113,7 +113,7 @@ public final class HttpApi implements AutoCloseable {
                 connections,
                 lanes,
                 views,
-                new Tokens(views, releases, controller, health, providers, authority),
+                tokens,
                 new TokenLimits(
                         System::nanoTime,
                         () -> releases.view().topology().roster().nodes().size(),

@@ -95,13 +95,15 @@ final class IngestEndpoints {
     private void events(Exchange exchange) throws IOException, InterruptedException {
         EventReader.Format format = format(exchange);
         // Log shippers take 207 for a failure, and would send refused events again and again.
-        int statusIfRefused = new Query(exchange, Set.of()).flag("refusals_ok") ? 200 : 207;
+        Query query = new Query(exchange, Set.of());
+        int statusIfRefused = query.flag("refusals_ok") ? 200 : 207;
         LimitedBody body = exchange.body(MOST_MEBIBYTES, HEAP_PER_BYTE);
         EventBuffer events =
                 ingest.newBuffer(Math.clamp(exchange.request().getLength() / USUAL_EVENT_BYTES, 16, MOST_EVENTS));
         List<String> fields =
                 events.columns().subList(FIRST_FIELD, events.columns().size());
-        EventReader reader = EventReader.open(body, format, EventLayout.standard(fields));
+        EventReader reader =
+                EventReader.open(body, format, EventLayout.standard(fields).withHabits(CsvHabits.of(query)));
         for (ParsedEvent event = reader.next(); event != null; event = reader.next()) {
             if (events.size() == MOST_EVENTS) {
                 throw new Refusal(413, "The body has more than 100,000 events, and none was taken. Send it in parts.");

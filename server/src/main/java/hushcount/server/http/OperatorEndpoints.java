@@ -13,7 +13,6 @@ import hushcount.server.admin.Ticket;
 import hushcount.server.catalogue.Catalogue;
 import hushcount.server.identity.Ceiling;
 import hushcount.server.identity.Grant;
-import hushcount.server.identity.SignOn;
 import hushcount.server.identity.Token;
 import hushcount.server.ingest.IngestService;
 import hushcount.server.read.CapFit;
@@ -197,10 +196,7 @@ final class OperatorEndpoints {
                 parse(exchange.segment(), exchange.body(1, HEAP_PER_BYTE).readAllBytes());
         switch (request) {
             case AdminRequest.ApplyConfig(Settings settings) -> requireUnderCeiling(settings);
-            case AdminRequest.CreateToken(Token token) -> {
-                requireKnownNames(token.grant());
-                requireReadableByAllNodes(token.signOn());
-            }
+            case AdminRequest.CreateToken(Token token) -> requireKnownNames(token.grant());
             default -> {}
         }
         if (request.subject().isEmpty()) {
@@ -238,14 +234,6 @@ final class OperatorEndpoints {
             }
         } catch (IllegalArgumentException e) {
             throw new Refusal(400, e.getMessage() + ".");
-        }
-    }
-
-    private void requireReadableByAllNodes(@Nullable SignOn group) {
-        if (group != null
-                && !group.scopes().isEmpty()
-                && releases.freshView().topology().roster().level().admitsRelease4()) {
-            throw new Refusal(409, "A sign-on can have further scopes only once the upgrade is finalized.");
         }
     }
 

@@ -55,6 +55,17 @@ final class Query {
         return left.containsKey("_" + name) || keyFields.contains(name) ? left.remove("_" + name) : left.remove(name);
     }
 
+    /** Takes the parameters whose names start so, and gives them without that start. */
+    Map<String, String> prefixed(String start) {
+        Map<String, String> taken = new LinkedHashMap<>();
+        for (String name : List.copyOf(left.keySet())) {
+            if (name.startsWith(start) && !keyFields.contains(name)) {
+                taken.put(name.substring(start.length()), left.remove(name));
+            }
+        }
+        return taken;
+    }
+
     /** The parameters that no option has taken. */
     Map<String, String> fields() {
         return left;

@@ -23,6 +23,7 @@ import hushcount.server.read.release.Releases;
 import hushcount.server.read.release.Stop;
 import hushcount.server.read.release.Timeline;
 import hushcount.server.read.row.PeriodStarts;
+import hushcount.server.read.row.RatioRow;
 import hushcount.server.read.row.Table;
 import hushcount.server.view.ClusterView;
 import hushcount.server.view.RealTime;
@@ -30,6 +31,7 @@ import hushcount.server.view.View;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -70,6 +72,7 @@ final class ReadEndpoints {
                 Route.get("/v1/releases/{minute}/counts", RequestClass.READ, this::download),
                 Route.get("/v1/counts", RequestClass.READ, this::lookUpOne),
                 Route.post("/v1/counts", RequestClass.READ, this::lookUpMany),
+                Route.get("/v1/ratio", RequestClass.READ, this::ratio),
                 Route.get("/v1/series", RequestClass.READ, this::series),
                 Route.post("/v1/series", RequestClass.READ, this::seriesOfMany),
                 Route.post("/v1/movers", RequestClass.READ, this::movers),
@@ -133,6 +136,39 @@ final class ReadEndpoints {
                 : Collections.disjoint(query.fields().keySet(), catalogue.columns())
                         ? releases.ofLatest(atNewest)
                         : atNewest.apply(releases.latest());
+        sendOne(exchange, row, format);
+    }
+
+    private void ratio(Exchange exchange) throws IOException {
+        Query query = new Query(exchange, releases.keyFields());
+        RowFormat format = query.format(RowFormat.JSON);
+        LocalTimes times = LocalTimes.in(query.option("zone"));
+        Integer minute = times.release(query.option("minute"));
+        String since = query.option("since");
+        Map<String, String> over = query.prefixed("over.");
+        if (over.isEmpty()) {
+            throw new Refusal(
+                    400, "A ratio needs the fields in which its denominator differs, such as over.type=play.");
+        }
+        Map<String, String> other = new LinkedHashMap<>(query.fields());
+        other.putAll(over);
+        Release asked = minute != null ? releases.at(minute) : releases.latest();
+        Set<String> fields = fieldsOf(query, asked);
+        Release release = named(
+                exchange,
+                minute != null ? asked : new NewestRelease(exchange.reply(), asked, fields).since(since, times));
+        Period period = periodOf(fields, times.since(since, release));
+        LookUps lookUps = lookUps(exchange, List.of(new Stop(release, period)));
+        sendOne(
+                exchange,
+                RatioRow.of(
+                        release.minute(),
+                        lookUps.one(release, period, query.fields()),
+                        lookUps.one(release, period, other)),
+                format);
+    }
+
+    private static void sendOne(Exchange exchange, Table row, RowFormat format) throws IOException {
         exchange.reply().header(Counted.HEADER, row.counted().word());
         // In JSON the one row stands by itself, which is one line of NDJSON.
         row.writeTo(

@@ -9,16 +9,14 @@ import hushcount.server.view.ClusterView;
 import hushcount.server.view.View;
 import hushcount.server.view.Worker;
 import java.io.IOException;
-import java.util.Collections;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
-import org.jspecify.annotations.Nullable;
 
 /** Hands out {@link Ticket}s, and draws one for an order that arrives without. */
 final class TicketDesk implements AutoCloseable {
     interface Order {
-        void give(@Nullable Ticket ticket) throws IOException, InterruptedException;
+        void give(Ticket ticket) throws IOException, InterruptedException;
     }
 
     private final Releases releases;
@@ -37,8 +35,7 @@ final class TicketDesk implements AutoCloseable {
     }
 
     private void handOut(Exchange exchange) {
-        String ticket = Objects.toString(draw(releases.freshView()), null);
-        exchange.reply().json(Collections.singletonMap("ticket", ticket));
+        exchange.reply().json(Map.of("ticket", draw(releases.freshView()).toString()));
     }
 
     void withTicket(Exchange exchange, Order order) throws IOException, InterruptedException {
@@ -60,7 +57,7 @@ final class TicketDesk implements AutoCloseable {
         }
     }
 
-    private static @Nullable Ticket draw(View view) {
+    private static Ticket draw(View view) {
         return Ticket.at(view, ThreadLocalRandom.current().nextLong());
     }
 

@@ -1,5 +1,7 @@
 package hushcount.server.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import hushcount.env.Environment;
 import hushcount.server.admin.ControllerClient;
 import hushcount.server.admin.Refusal;
@@ -13,12 +15,14 @@ import hushcount.server.tls.OwnersProof;
 import hushcount.server.view.ClusterView;
 import hushcount.server.view.Progress;
 import hushcount.server.view.View;
-import java.security.PublicKey;
+import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Checks bearer tokens. */
@@ -35,18 +39,20 @@ final class Tokens {
     private final NodeHealth health;
     private final ControllerClient controller;
     private final Providers providers;
-    private final PublicKey authority;
     // Strangers can tie up no more threads than this.
     private final Semaphore secondLooks = new Semaphore(8);
 
-    Tokens(
-            ClusterView views,
-            Releases releases,
-            ControllerClient controller,
-            NodeHealth health,
-            Providers providers,
-            PublicKey authority) {
-        this.authority = authority;
+    /** The last proof that the controller let in. A change of its leader then does not break off a restore. */
+    private volatile @Nullable StandIn standIn;
+
+    private record StandIn(String proof, long endNanos) {
+        boolean admits(String other) {
+            return MessageDigest.isEqual(proof.getBytes(UTF_8), other.getBytes(UTF_8))
+                    && System.nanoTime() - endNanos < 0;
+        }
+    }
+
+    Tokens(ClusterView views, Releases releases, ControllerClient controller, NodeHealth health, Providers providers) {
         this.providers = providers;
         this.views = views;
         this.health = health;
@@ -93,11 +99,9 @@ final class Tokens {
 
     /** @param secret a token's own, an ID token, or an {@link OwnersProof} */
     private Optional<Bearer> find(View view, String secret) {
-        Progress progress = view.progress();
-        boolean mayLackTokens = progress.holds(Progress.Hold.UNCLAIMED) || progress.rolledBack() || progress.copied();
-        if (mayLackTokens
+        if (view.progress().mayLackTokens()
                 && secret.startsWith(OwnersProof.AS_TOKEN)
-                && OwnersProof.holds(secret.substring(OwnersProof.AS_TOKEN.length()), authority)) {
+                && standsIn(secret.substring(OwnersProof.AS_TOKEN.length()))) {
             return Optional.of(OWNER);
         }
         List<Token> tokens = view.topology().tokens();
@@ -111,6 +115,27 @@ final class Tokens {
                                 views.realTime(Environment.SYSTEM).latestMillis()))
                         .flatMap(person ->
                                 person.tokenAmong(tokens, this::works).map(token -> new Bearer(token, person))));
+    }
+
+    private boolean standsIn(String proof) {
+        StandIn last = standIn;
+        if (last != null && last.admits(proof)) {
+            return true;
+        }
+        long askedAtNanos = System.nanoTime();
+        Duration left = askController(() -> controller.standIn(proof));
+        if (left.isPositive()) {
+            standIn = new StandIn(proof, askedAtNanos + left.toNanos());
+        }
+        return left.isPositive();
+    }
+
+    /** The challenge needs no token, since it is for an operator whose token is unknown. */
+    List<Route> routes() {
+        return List.of(Route.get(
+                OwnersProof.CHALLENGE_PATH,
+                null,
+                exchange -> exchange.reply().json(askController(controller::challenge))));
     }
 
     /** The first tokens of a cluster that may have been created again could be revoked ones. */
@@ -137,11 +162,15 @@ final class Tokens {
      * up on a 401, so only the newest view may cause one.
      */
     private View newestView() {
+        return askController(controller::freshView);
+    }
+
+    private <T> T askController(Supplier<CompletableFuture<T>> question) {
         if (!secondLooks.tryAcquire()) {
             throw new Refusal(503, UNSURE);
         }
         try {
-            return Waiting.await(Environment.SYSTEM, controller.freshView(), FOR_FRESH_VIEW, UNSURE);
+            return Waiting.await(Environment.SYSTEM, question.get(), FOR_FRESH_VIEW, UNSURE);
         } finally {
             secondLooks.release();
         }

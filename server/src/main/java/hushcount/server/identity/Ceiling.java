@@ -1,29 +1,88 @@
 package hushcount.server.identity;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import hushcount.privacy.Parameters;
+import hushcount.privacy.adaptive.Allowance;
 import hushcount.server.settings.Settings;
+import java.util.Optional;
+import java.util.OptionalDouble;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The largest daily budget that a cluster's settings may ever have. It is in every node's own configuration, which no request
+ * The largest budget that a cluster's settings may ever have. It is in every node's own configuration, which no request
  * changes, so it binds operators' tokens too.
  *
- * @param epsilon null if it has no ceiling, and so for delta
+ * @param epsilon of a day; null if it has no ceiling, and so for delta
+ * @param window null if there is none, as in every cluster from before 6.0.0
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
-public record Ceiling(@Nullable Double epsilon, @Nullable Double delta) {
+public record Ceiling(
+        @Nullable Double epsilon,
+        @Nullable Double delta,
+        @Nullable Window window) {
+    /** The most that any so many days in a row may add up to. */
+    public record Window(double epsilon, int days) {
+        public static final int MOST_DAYS = 366;
+
+        public Window {
+            if (!(epsilon > 0 && Double.isFinite(epsilon)) || days < 2 || days > MOST_DAYS) {
+                throw new IllegalArgumentException(
+                        "a ceiling over several days needs an epsilon above 0, and 2 to " + MOST_DAYS + " days");
+            }
+        }
+
+        @Override
+        public String toString() {
+            return "epsilon " + epsilon + " in any " + days + " days";
+        }
+    }
+
     public Ceiling {
         if ((epsilon != null && !(epsilon > 0 && Double.isFinite(epsilon)))
                 || (delta != null && !(delta > 0 && delta < 1))) {
             throw new IllegalArgumentException(
                     "a ceiling on epsilon must be above 0, and one on delta between 0 and 1");
         }
+        if (window != null && delta == null) {
+            throw new IllegalArgumentException("a ceiling over several days needs one on delta");
+        }
+    }
+
+    public Ceiling(@Nullable Double epsilon, @Nullable Double delta) {
+        this(epsilon, delta, null);
+    }
+
+    /** Empty if there is no window. */
+    public Optional<Allowance> allowance() {
+        return window == null || delta == null
+                ? Optional.empty()
+                : Optional.of(new Allowance(window.epsilon(), window.days(), delta));
     }
 
     /** Throws {@link IllegalArgumentException} for settings above it. */
     public void check(Settings settings) {
         check("epsilon", settings.privacy().epsilon(), epsilon);
         check("delta", settings.privacy().delta(), delta);
+        allowance().ifPresent(allowance -> check(settings.privacy(), allowance));
+    }
+
+    /** Settings stay until they are changed, so they must fit on every day of a window. */
+    private void check(Parameters privacy, Allowance allowance) {
+        if (privacy.keys().stream().anyMatch(key -> !key.rule().kept().rows().isEmpty())) {
+            throw new IllegalArgumentException("rollups.kept cannot be used under the ceiling of " + window
+                    + ", since measuring a table spends a budget that the cluster cannot count");
+        }
+        if (!allowance.sustains(privacy)) {
+            OptionalDouble largest = allowance.largestEpsilonFor(privacy);
+            throw new IllegalArgumentException(
+                    "privacy.epsilon = %s a day is above the ceiling of %s, which is fixed when a cluster is created. %s"
+                            .formatted(
+                                    privacy.epsilon(),
+                                    window,
+                                    largest.isPresent()
+                                            ? "The most that fits is " + largest.getAsDouble()
+                                            : "No epsilon fits it with these caps"));
+        }
     }
 
     private static void check(String name, double value, @Nullable Double most) {

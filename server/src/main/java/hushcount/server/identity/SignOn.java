@@ -12,7 +12,7 @@ import java.util.stream.Stream;
  * @param issuer the provider's address, exactly as its ID tokens give it
  * @param client the id under which the cluster is registered there, as a public client
  * @param claim the member of an ID token that lists the person's groups
- * @param scopes what a sign-on asks for beyond {@code openid} and {@code profile}; none below level 5
+ * @param scopes what a sign-on asks for beyond {@code openid} and {@code profile}
  */
 public record SignOn(
         String issuer,

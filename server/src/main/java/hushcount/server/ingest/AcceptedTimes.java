@@ -8,6 +8,7 @@ import tools.jackson.databind.annotation.JsonNaming;
  *
  * @param clock the cluster's, in RFC 3339
  * @param testClock whether that moves only when an operator moves it
+ * @param latenessSeconds how far behind the clock an event may be just now
  */
 @JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
 public record AcceptedTimes(String clock, boolean testClock, long latenessSeconds, long earlinessSeconds) {

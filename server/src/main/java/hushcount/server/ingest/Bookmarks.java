@@ -120,9 +120,7 @@ public final class Bookmarks implements BackedUpBookmarks {
     @Override
     public Optional<JsonNode> backUp() {
         Roster nodes = roster.get();
-        if (nodes.level().admitsRelease4()) {
-            return Optional.empty();
-        }
+
         // A controller that has lost most of its members for good needs its backup most of all.
         Answers answers = ask(nodes.controller().holders(), PeerMethod.READ_BOOKMARKS, EVERY_READER);
         if (answers.byNode().isEmpty()) {
@@ -162,9 +160,7 @@ public final class Bookmarks implements BackedUpBookmarks {
 
     /** Takes what the other nodes have, and tells whether there is no more to wait for. */
     private boolean catchUp(Roster nodes) {
-        if (nodes.level().admitsRelease4()) {
-            return true;
-        }
+
         Answers answers = ask(idsOf(nodes), PeerMethod.READ_BOOKMARKS, EVERY_READER);
         own.merge(answers.newestEntries());
         return answers.areOfMost(nodes.controller());

@@ -78,6 +78,7 @@ public final class IngestService implements AutoCloseable {
     private final VerdictTotals totals;
     private final Bookmarks bookmarks;
     private final Counter events;
+    private final Counter eventsBySource;
 
     private @Nullable IngestEngine engine;
     private @Nullable Routes routes;
@@ -109,6 +110,12 @@ public final class IngestService implements AutoCloseable {
                 .name("hushcount_ingest_events_total")
                 .help("Verdicts that this node gave to producers")
                 .labelNames("protocol", "status")
+                .register(registry);
+        eventsBySource = Counter.builder()
+                .withoutExemplars()
+                .name("hushcount_ingest_source_events_total")
+                .help("Verdicts that this node gave, by the name of the producer's token")
+                .labelNames("source")
                 .register(registry);
         peers.register(
                 PeerMethod.VERDICT_TOTALS,
@@ -157,7 +164,7 @@ public final class IngestService implements AutoCloseable {
                 .map(day -> new AcceptedTimes(
                         Instant.ofEpochSecond(now.latestMillis() / 1000).toString(),
                         view.progress().testClockMillis() != 0,
-                        day.lateness().toSeconds(),
+                        day.lateness().at(now.latestMillis()).toSeconds(),
                         day.earliness().toSeconds()))
                 .orElseThrow(
                         () -> new Refusal(503, "This node does not know the time or today's plan yet. Try again."));
@@ -264,6 +271,9 @@ public final class IngestService implements AutoCloseable {
                     .values()
                     .forEach(statuses -> statuses.forEach((status, count) ->
                             events.labelValues(protocol, status).inc(count)));
+            eventsBySource
+                    .labelValues(source)
+                    .inc(batches.stream().mapToLong(Verdicts::size).sum());
             totals.add(today(), tally);
         }
     }

@@ -51,7 +51,8 @@ final class Horizon {
             Schedule schedule = view.schedule();
             NavigableMap<Integer, Long> lateness = new TreeMap<>();
             schedule.days()
-                    .forEach(day -> lateness.put(day.number(), day.lateness().toMillis()));
+                    .forEach(day ->
+                            lateness.put(day.number(), day.lateness().limit().toMillis()));
             if (!lateness.isEmpty()) {
                 lateness.put(
                         lateness.lastKey() + 1,
@@ -89,9 +90,7 @@ final class Horizon {
     int firstKeptDay(View view, List<String> members) {
         Outlook outlook = Outlook.of(view, List.of(members));
         OptionalLong trusted = trustedMillis(outlook);
-        // Beside release 4, a copy that has erased early is not refilled, and its mistake can enter the log.
-        boolean mayErr = !view.topology().roster().level().admitsRelease4();
-        return outlook.firstKeptDay(mayErr && doubtedMillis > 0 && hasWaited() ? carriedPlus(doubtedMillis) : trusted);
+        return outlook.firstKeptDay(doubtedMillis > 0 && hasWaited() ? carriedPlus(doubtedMillis) : trusted);
     }
 
     /** The same, if it is agreed. */

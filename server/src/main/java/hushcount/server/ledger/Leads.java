@@ -119,8 +119,10 @@ final class Leads implements AutoCloseable {
                 }
                 if (isColdWinner && takesEvents) {
                     copy.reconciler.deferToPreferred(copy.shard);
-                } else if (copy.proposer.isStrained() || backlogs.holdsBack(copy.shard.id()) || !takesEvents) {
+                } else if (copy.proposer.needsRelief() || backlogs.holdsBack(copy.shard.id()) || !takesEvents) {
                     copy.reconciler.seekRelief(copy.shard, takesEvents);
+                } else if (copy.proposer.isStrained()) {
+                    copy.reconciler.noteStrain();
                 }
             } else {
                 copy.proposer.standBy();

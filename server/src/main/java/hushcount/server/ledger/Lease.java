@@ -6,19 +6,23 @@ import java.time.Duration;
 
 /**
  * This node's right to give verdicts. The copies of a shard that are cut off together can go on committing, while the
- * operator has the cluster go on without them.
+ * operator has the cluster go on without them. So it ends when the view grows old, or at once if the controller fences this node.
  */
 final class Lease {
     private final Clock clock;
+    private final ClusterView cluster;
     private volatile long endNanos;
+    private volatile long followedVersion;
 
-    Lease(Clock clock) {
+    Lease(Clock clock, ClusterView cluster) {
+        this.cluster = cluster;
         this.clock = clock;
         endNanos = clock.nanoTime();
     }
 
     /** @param confirmedAtNanos when the view that this node's copies have followed was the newest */
-    void renew(long confirmedAtNanos) {
+    void renew(long version, long confirmedAtNanos) {
+        followedVersion = version;
         endNanos = confirmedAtNanos + ClusterView.LEASE.toNanos();
     }
 
@@ -28,6 +32,6 @@ final class Lease {
     }
 
     boolean holds() {
-        return clock.nanoTime() - endNanos < 0;
+        return clock.nanoTime() - endNanos < 0 && followedVersion > cluster.fencedVersion();
     }
 }

@@ -23,7 +23,7 @@ final class SlotMemory {
         /** Any other follower that has an allowance already. */
         WARM,
         COLD,
-        /** One that is not next in line to lead, or is cold on a node that has no time to open its slots. It gets nothing. */
+        /** One that is not next in line to lead, would open its slots quickly, or is cold on a node that has no time to open its slots. It gets nothing. */
         PUT_OFF
     }
 

@@ -112,7 +112,6 @@ public final class Node implements AutoCloseable {
                 config,
                 host,
                 certificates.httpContext(),
-                TlsFiles.authorityKey(directory.tls()),
                 services.link,
                 services.link,
                 services.counter.reader(),

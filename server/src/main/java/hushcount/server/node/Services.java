@@ -243,7 +243,7 @@ public final class Services implements AutoCloseable {
 
     private NodeReport.@Nullable Unanswered unanswered() {
         View view = link.current();
-        if (view == null || view.topology().roster().level().admitsRelease4()) {
+        if (view == null) {
             return null;
         }
         List<String> silent =

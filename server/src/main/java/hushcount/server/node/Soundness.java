@@ -55,7 +55,7 @@ public final class Soundness {
     /** Asks the other members of this node's groups. Never fails. */
     public CompletableFuture<Set<Impairment>> impairmentsToDeclare() {
         View view = views.current();
-        if (view == null || view.topology().roster().level().admitsRelease4()) {
+        if (view == null) {
             return CompletableFuture.completedFuture(Set.of());
         }
         NodeReport own = reports.get();

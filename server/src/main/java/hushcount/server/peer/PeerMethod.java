@@ -50,7 +50,7 @@ public final class PeerMethod {
     public static final int LEDGER_STAMINA = 32;
     /** Whether a node has the disk and memory for more events. */
     public static final int ROOM = 33;
-    /** The first day whose listeners a node's copy of a ledger keeps. 4.0.0 refuses it, which counts as no answer. */
+    /** The first day whose listeners a node's copy of a ledger keeps.  */
     public static final int LEDGER_KEPT_DAY = 37;
 
     /** Credit for rows from a node's outboxes, answered once it has some. */
@@ -82,7 +82,7 @@ public final class PeerMethod {
     /** When the join secret became valid that signed this node's certificate. */
     public static final int JOIN_SECRET_IN_USE = 114;
 
-    /** To the controller's nodes, from an added node that is not served: its address. 4.0.0 refuses it, which does no harm. */
+    /** To the controller's nodes, from an added node that is not served: its address.  */
     public static final int INTRODUCE = 125;
 
     /** To any node of the controller: minutes for which a salt is to be used, answered with whether they are still free. */
@@ -107,6 +107,12 @@ public final class PeerMethod {
     public static final int CLOCK = 77;
     /** What a node knows of a ledger shard that is to be rescued. */
     public static final int TESTIFY = 78;
+    /** From the controller's leader: a view's version. The node gives no verdicts until it has followed a newer one. */
+    public static final int FENCE = 178;
+    /** To the controller's leader: answered with the challenge for the owner of the authority's key. */
+    public static final int CHALLENGE = 179;
+    /** To the controller's leader: that owner's proof, answered with how long it stands in for a token. */
+    public static final int STAND_IN = 180;
     /** To the controller's leader: a closed day from a backup. */
     public static final int RESTORE_DAY = 79;
     /** To the controller's leader: its settings, tokens, audit log and spent budget, for a backup. */
@@ -145,7 +151,7 @@ public final class PeerMethod {
     /** A connector's name, answered with the bookmarks that a node keeps for it. */
     public static final int READ_BOOKMARKS = 98;
 
-    /** Whether a node is sound, and whether it finds the caller behind. From level 5 on. */
+    /** Whether a node is sound, and whether it finds the caller behind.  */
     public static final int SOUNDNESS = 119;
 
     private PeerMethod() {}

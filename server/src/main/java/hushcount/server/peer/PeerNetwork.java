@@ -21,11 +21,13 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
@@ -48,6 +50,7 @@ public final class PeerNetwork implements Peers, AddressBook, PeerRules, AutoClo
     private final Map<Integer, RpcHandler> handlers = new ConcurrentHashMap<>();
     private final Map<String, Route> routes = new ConcurrentHashMap<>();
     private final Map<Integer, LongAdder> callsByMethod = new ConcurrentHashMap<>();
+    private final List<Consumer<String>> breakListeners = new CopyOnWriteArrayList<>();
     private final IncompatibleCallers incompatible = new IncompatibleCallers(Environment.SYSTEM, "node");
     private volatile Set<String> members = Set.of();
     private volatile Map<String, Instant> certifiedFrom = Map.of();
@@ -118,8 +121,20 @@ public final class PeerNetwork implements Peers, AddressBook, PeerRules, AutoClo
         }
         callsByMethod.computeIfAbsent(method, _ -> new LongAdder()).increment();
         return route.lanes()
-                .computeIfAbsent(lane, _ -> new RpcConnection(route.address(), tls, this, ""))
+                .computeIfAbsent(lane, _ -> connect(lane, node, route))
                 .call(method, request, timeout);
+    }
+
+    @Override
+    public void whenBroken(Consumer<String> listener) {
+        breakListeners.add(listener);
+    }
+
+    private RpcConnection connect(Lane lane, String node, Route route) {
+        var connection = new RpcConnection(route.address(), tls, this, "");
+        return lane == Lane.CONTROL
+                ? connection.whenBroken(() -> breakListeners.forEach(listener -> listener.accept(node)))
+                : connection;
     }
 
     @Override

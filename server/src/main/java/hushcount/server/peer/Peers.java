@@ -4,6 +4,7 @@ import hushcount.rpc.RpcHandler;
 import hushcount.wire.Payload;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** This node's way to every node, itself included. */
 public interface Peers {
@@ -32,6 +33,9 @@ public interface Peers {
     default CompletableFuture<byte[]> call(Lane lane, String node, int method, Payload request, Duration timeout) {
         return call(lane, node, method, request.toByteArray(), timeout);
     }
+
+    /** Tells the listener, which must not block, of each node whose connection breaks. That node may well be alive. */
+    default void whenBroken(Consumer<String> listener) {}
 
     /** Makes no further connection with a release that cannot run at that level of the cluster. */
     default void requireLevel(int level) {}

@@ -17,6 +17,7 @@ import hushcount.server.read.release.Stop;
 import hushcount.server.store.LruCache;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The one way from a request to the counts and the catalogue. Endpoints hold neither, and get them from here only as a token may see
@@ -36,7 +37,7 @@ public final class Access {
         this.env = env;
         this.releases = releases;
         this.counters = counters;
-        catalogues = new Catalogues(releases, files);
+        catalogues = new Catalogues(env, releases, files);
         charts = new Charts(env, env.maxHeapBytes() / 10);
         recentLookUps = new RecentLookUps(env.maxHeapBytes() / 32);
         fieldValues = new LruCache<>(env.maxHeapBytes() / 256);
@@ -45,6 +46,10 @@ public final class Access {
 
     public Catalogue catalogue(Token token) {
         return catalogues.current().within(scopeOf(token));
+    }
+
+    public Names names(Token token, @Nullable List<String> columns, int most, Room room) {
+        return new Names(catalogue(token), columns, most, room);
     }
 
     /** Reads keys by name, at these stops and no others. */
@@ -82,15 +87,13 @@ public final class Access {
         return new ScopedCounters(all, charts.reader(all, seen), new Editions(seen, stops));
     }
 
-    /** The embargo goes by the minute that is being published, which neither this node's clock nor the request can move ahead. */
+    /** The embargo goes by the cluster's time, which neither this node's clock nor the request can move ahead. */
     private Scope scopeOf(Token token) {
         Grant grant = token.grant();
         // A label's token sees only that label's records, so those are its own.
         boolean seesAhead = token.role() == Role.OPERATOR
                 || grant.seesAhead() != null
                 || grant.where().containsKey("label");
-        return new Scope(
-                grant.where(),
-                seesAhead ? "" : WatchList.timeOf(releases.view().progress().nextMinute()));
+        return new Scope(grant.where(), seesAhead ? "" : WatchList.timeOf(releases.embargoMinute()));
     }
 }

@@ -74,7 +74,10 @@ public final class PrivacyReport {
         report.put("preferred_keys", day.plan().calibration().preferredKeys() != null);
         report.put("cap_rule_version", calibration.versions().capRule());
         report.put("estimator_version", calibration.versions().estimator());
-        report.put("lateness_seconds", day.lateness().toSeconds());
+        report.put("lateness_seconds", day.lateness().limit().toSeconds());
+        if (day.lateness().wholeDay()) {
+            report.put("accepts_whole_day", true);
+        }
         report.put("earliness_seconds", day.earliness().toSeconds());
         return report;
     }

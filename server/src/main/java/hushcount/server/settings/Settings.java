@@ -18,20 +18,16 @@ import org.jspecify.annotations.Nullable;
  */
 public record Settings(
         Parameters privacy,
-        Duration lateness,
+        Lateness lateness,
         Duration earliness,
         int retentionDays,
         @Nullable Integer cellSize,
         WatchList watch,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable StoreSettings store) {
-    public static final Settings DEFAULT =
-            new Settings(Parameters.DEFAULT, Duration.ofHours(1), Duration.ofMinutes(5), 0);
+    public static final Settings DEFAULT = new Settings(Parameters.DEFAULT, Lateness.DAY, Duration.ofMinutes(5), 0);
 
     public Settings {
         watch = Objects.requireNonNullElse(watch, WatchList.DEFAULT);
-        if (lateness.isNegative() || lateness.compareTo(Duration.ofDays(1)) > 0) {
-            throw new IllegalArgumentException("time.lateness must be between 0 and 24h");
-        }
         // A day's plan is frozen an hour ahead, and an early event needs its day's plan.
         if (earliness.isNegative() || earliness.compareTo(Duration.ofMinutes(30)) > 0) {
             throw new IllegalArgumentException("time.earliness must be between 0 and 30m");
@@ -48,7 +44,7 @@ public record Settings(
     /** Settings without an object store. */
     public Settings(
             Parameters privacy,
-            Duration lateness,
+            Lateness lateness,
             Duration earliness,
             int retentionDays,
             @Nullable Integer cellSize,
@@ -57,7 +53,7 @@ public record Settings(
     }
 
     /** Settings that also leave the cells to the cluster. */
-    public Settings(Parameters privacy, Duration lateness, Duration earliness, int retentionDays) {
+    public Settings(Parameters privacy, Lateness lateness, Duration earliness, int retentionDays) {
         this(privacy, lateness, earliness, retentionDays, null, WatchList.DEFAULT);
     }
 
@@ -67,6 +63,10 @@ public record Settings(
         return own.capRule() <= rules.capRule() && own.estimator() <= rules.estimator()
                 ? this
                 : new Settings(privacy.withVersions(rules), lateness, earliness, retentionDays, cellSize, watch, store);
+    }
+
+    public Settings withLateness(Lateness other) {
+        return new Settings(privacy, other, earliness, retentionDays, cellSize, watch, store);
     }
 
     public Settings withCellSize(int nodes) {

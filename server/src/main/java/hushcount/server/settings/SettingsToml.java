@@ -62,7 +62,7 @@ public final class SettingsToml {
         Parameters parameters = parameters(root);
         return new Settings(
                 parameters,
-                requireNonNullElse(time.duration("lateness"), Settings.DEFAULT.lateness()),
+                requireNonNullElse(time.lateness("lateness"), Settings.DEFAULT.lateness()),
                 requireNonNullElse(time.duration("earliness"), Settings.DEFAULT.earliness()),
                 requireNonNullElse(
                         root.table("retention").positiveInteger("days", Integer.MAX_VALUE),
@@ -153,7 +153,7 @@ public final class SettingsToml {
             lines.add(fieldsLine("by", privacy.estimation().by()));
         }
         lines.add("\n[time]");
-        lines.add("lateness = \"" + Durations.format(settings.lateness()) + "\"");
+        lines.add("lateness = \"" + settings.lateness().spelt() + "\"");
         lines.add("earliness = \"" + Durations.format(settings.earliness()) + "\"");
         privacy.rollups().forEach(rollup -> lines.addAll(RollupToml.format(rollup)));
         if (!settings.watch().equals(WatchList.DEFAULT)) {

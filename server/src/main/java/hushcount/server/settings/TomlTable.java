@@ -99,6 +99,17 @@ final class TomlTable {
                 value -> value.stringValueOpt().flatMap(Durations::parse));
     }
 
+    @Nullable
+    Lateness lateness(String name) {
+        return read(
+                name,
+                "a length of time with its unit, such as \"90s\" or \"1h30m\", or \"day\"",
+                value -> value.stringValueOpt()
+                        .flatMap(text -> text.equals(Lateness.DAY_WORD)
+                                ? Optional.of(Lateness.DAY)
+                                : Durations.parse(text).map(Lateness::of)));
+    }
+
     /** Refuses a name that is most likely several, or that has a stray space: no event would have such a field. */
     @Nullable
     List<String> fieldNames(String name) {

@@ -122,9 +122,10 @@ public final class Certificates {
     public static Certificates load(Path file, Path keyFile) throws IOException {
         List<X509Certificate> candidates = TrustedCertificates.read(file);
         PrivateKey key = PemFiles.readKey(keyFile);
-        String proof = OwnersProof.make(key);
+        OwnersProof.Challenge any = new OwnersProof.Challenge("", "");
+        String proof = OwnersProof.make(key, any, OwnersProof.Purpose.MATCH);
         return candidates.stream()
-                .filter(candidate -> OwnersProof.holds(proof, candidate.getPublicKey()))
+                .filter(candidate -> OwnersProof.holds(proof, candidate.getPublicKey(), any, OwnersProof.Purpose.MATCH))
                 .findFirst()
                 .map(authority -> new Certificates(authority, key))
                 .orElseThrow(

@@ -18,6 +18,14 @@ public interface ClusterView {
     /** How long ago the controller is last known to have had nothing newer than {@link #current}. Ask this first. */
     Duration age();
 
+    /**
+     * The node may acknowledge no events under this version of the view or an older one, since the next may write its ledgers off.
+     * 0 if the controller has never asked for that.
+     */
+    default long fencedVersion() {
+        return 0;
+    }
+
     /** Whether the view is new enough to let a token in, which may have been revoked since. */
     default boolean knowsTokens() {
         return age().compareTo(LEASE.multipliedBy(2)) < 0;

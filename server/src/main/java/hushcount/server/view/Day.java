@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.Nulls;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.DayPlan;
 import hushcount.privacy.Rise;
+import hushcount.server.settings.Lateness;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -26,12 +27,12 @@ import org.jspecify.annotations.Nullable;
  * @param givenUpShards the counter shards whose loss the operator has accepted, until a copy turns up
  * @param orderedRises of the caps, for the ledgers to carry out. The plan gains each one with the first release that has it.
  * @param offloaded whether the object store holds its archives in place of the nodes, which only cache them
- * @param cutOff the last publication that the day had before it was cut back, which a returning node may hold; none below level 5
- * @param pricesGivenUp whether the operator has accepted the loss of its table of prices, until a copy turns up; never below level 5
+ * @param cutOff the last publication that the day had before it was cut back, which a returning node may hold
+ * @param pricesGivenUp whether the operator has accepted the loss of its table of prices, until a copy turns up
  */
 public record Day(
         DayPlan plan,
-        Duration lateness,
+        Lateness lateness,
         Duration earliness,
         @JsonSetter(nulls = Nulls.AS_EMPTY) int retentionDays,
         @JsonSetter(nulls = Nulls.AS_EMPTY) int counterShards,
@@ -92,7 +93,7 @@ public record Day(
     /** One whose caps have not risen. */
     public Day(
             DayPlan plan,
-            Duration lateness,
+            Lateness lateness,
             Duration earliness,
             int retentionDays,
             int counterShards,
@@ -121,7 +122,7 @@ public record Day(
     /** One that lets no day expire. */
     public Day(
             DayPlan plan,
-            Duration lateness,
+            Lateness lateness,
             Duration earliness,
             int counterShards,
             boolean closed,
@@ -130,7 +131,7 @@ public record Day(
     }
 
     /** One that also uses every counter shard. */
-    public Day(DayPlan plan, Duration lateness, Duration earliness, boolean closed, @Nullable Publication closing) {
+    public Day(DayPlan plan, Lateness lateness, Duration earliness, boolean closed, @Nullable Publication closing) {
         this(plan, lateness, earliness, 0, closed, closing);
     }
 

@@ -1,6 +1,8 @@
 package hushcount.server.view;
 
 import hushcount.privacy.RuleVersions;
+import hushcount.server.settings.Lateness;
+import hushcount.server.settings.Settings;
 import hushcount.wire.Program;
 
 /**
@@ -11,25 +13,37 @@ import hushcount.wire.Program;
  * @param ordered the folders are marked with this one. It becomes current once all of them are.
  */
 public record Level(int current, int ordered) {
-    /** Of a cluster that a release before 4.0.0 last ran. */
+    /** Of a cluster that a release before 5.0.0 last ran. The controller raises it unasked. */
     public static final Level FIRST = at(4);
 
-    private static final RuleVersions RULES_OF_RELEASE_4 = new RuleVersions(3, 4);
+    private static final int OF_RELEASE_5 = 5;
+    private static final RuleVersions RULES_OF_RELEASE_5 = new RuleVersions(3, 5);
 
     public static Level at(int level) {
         return new Level(level, level);
     }
 
-    /** While this holds, members may run 4.0.0 or go back to it, so nothing may be sent or logged that it cannot read. */
-    public boolean admitsRelease4() {
-        return current <= FIRST.current;
+    /** While this holds, members may run 5.0.0 or go back to it, so nothing may be sent or logged that it cannot read. */
+    public boolean admitsRelease5() {
+        return current <= OF_RELEASE_5;
+    }
+
+    /** Such a cluster has not yet named its store's writer, nor recorded its former retention. */
+    public boolean predatesRelease5() {
+        return current < OF_RELEASE_5;
+    }
+
+    /** A newer release's command may name rules that the nodes which may yet go back could not read. */
+    public Settings admitted(Settings given) {
+        return given.atMost(rules()).withLateness(admitted(given.lateness()));
+    }
+
+    public Lateness admitted(Lateness given) {
+        return admitsRelease5() ? Lateness.of(given.limit()) : given;
     }
 
     /** The rules of the days that are planned now. A release with new rules names the old ones here for the old level. */
     public RuleVersions rules() {
-        if (admitsRelease4()) {
-            return RULES_OF_RELEASE_4;
-        }
-        return RuleVersions.NEWEST;
+        return admitsRelease5() ? RULES_OF_RELEASE_5 : RuleVersions.NEWEST;
     }
 }

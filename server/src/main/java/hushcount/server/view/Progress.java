@@ -97,6 +97,11 @@ public record Progress(
         return rolledBack() || !holds.isEmpty();
     }
 
+    /** Whether the cluster is halted in a way that may have cost it its operators' tokens. */
+    public boolean mayLackTokens() {
+        return holds(Hold.UNCLAIMED) || rolledBack() || copied();
+    }
+
     /** Whether the next minute may have been published before. */
     public boolean rolledBack() {
         return lostThroughMinute >= nextMinute;
@@ -141,7 +146,7 @@ public record Progress(
         return testClockMillis == 0 ? machine.currentTimeMillis() : testClockMillis;
     }
 
-    /** With an earlier publication as the newest. The later ones count as lost. */
+    /** With another publication that was made as the newest. Any later ones count as lost. */
     public Progress endingAt(Publication last) {
         return new Progress(
                 last, nextMinute, durableMinute, testClockMillis, accountedMinute(), holds, agreed, salting);

@@ -28,8 +28,9 @@ import org.jspecify.annotations.Nullable;
  * @param lost none in stored formats 1 and 2
  * @param catalogue null until one is stored
  * @param store that of the settings, for all nodes to know; null if there is none
- * @param lateness that of the settings, by which nodes erase until a day has its plan; null while it is the newest plan's, and at level 4
+ * @param lateness the limit of the settings, by which nodes erase until a day has its plan; null while it is the newest plan's, and at level 4
  * @param writer null at level 4, and until a cluster that is not halted has a store
+ * @param incidents in the order of time; none below level 6
  */
 public record Schedule(
         long version,
@@ -42,18 +43,32 @@ public record Schedule(
         @Nullable StoredCatalogue catalogue,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable StoreSettings store,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Duration lateness,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable StoreWriter writer) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable StoreWriter writer,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Incident> incidents) {
     /** Days that follow each other under the same parameters. */
     public record Spending(int firstDay, int lastDay, Parameters parameters) {}
 
     public Schedule {
         unrecordedDays = Objects.requireNonNullElse(unrecordedDays, List.of());
         lost = Objects.requireNonNullElse(lost, LostDays.NONE);
+        incidents = Objects.requireNonNullElse(incidents, List.of());
     }
 
     /** One in which no day has expired. */
     public Schedule(long version, int firstMinute, int firstRetainedDay, List<Day> days) {
-        this(version, firstMinute, firstRetainedDay, days, List.of(), List.of(), LostDays.NONE, null, null, null, null);
+        this(
+                version,
+                firstMinute,
+                firstRetainedDay,
+                days,
+                List.of(),
+                List.of(),
+                LostDays.NONE,
+                null,
+                null,
+                null,
+                null,
+                List.of());
     }
 
     /** The next version, with other days. */
@@ -109,7 +124,11 @@ public record Schedule(
     /** What the days that have no plan yet will get, unless the settings change first. */
     public Optional<Duration> latenessOfUnplannedDays() {
         return Optional.ofNullable(
-                lateness == null && !days.isEmpty() ? days.getLast().lateness() : lateness);
+                lateness == null && !days.isEmpty() ? days.getLast().lateness().limit() : lateness);
+    }
+
+    public Schedule withIncidents(List<Incident> changed) {
+        return edited(next -> next.incidents = changed);
     }
 
     public Schedule with(LostDays changed) {
@@ -235,7 +254,8 @@ public record Schedule(
                 next.catalogue,
                 next.store,
                 next.lateness,
-                next.writer);
+                next.writer,
+                next.incidents);
     }
 
     /** The components of the next version. */
@@ -247,6 +267,7 @@ public record Schedule(
         List<Spending> expired = expired();
         List<Integer> unrecordedDays = unrecordedDays();
         LostDays lost = lost();
+        List<Incident> incidents = incidents();
 
         @Nullable
         StoredCatalogue catalogue = catalogue();

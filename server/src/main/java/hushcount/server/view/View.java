@@ -31,7 +31,7 @@ public record View(long version, Topology topology, Schedule schedule, Progress 
         PAST_RETENTION,
         /** After the last release of an abandoned day, or lost with a cluster that was created again. */
         ABANDONED,
-        /** It may have been published before a rollback. */
+        /** It may have been published before a rollback, or its day was cut back. */
         UNKNOWN
     }
 
@@ -51,7 +51,38 @@ public record View(long version, Topology topology, Schedule schedule, Progress 
         if (covering.isPresent()) {
             return covering.get();
         }
-        return mayBeRestored(Minutes.day(minute)) ? Unreadable.UNKNOWN : Unreadable.ABANDONED;
+        return mayBeRestored(Minutes.day(minute)) || wasCutOff(minute) ? Unreadable.UNKNOWN : Unreadable.ABANDONED;
+    }
+
+    /** The newest day that has minutes of which readers get no answer until they are back, or given up. */
+    public Optional<Integer> newestDayInDoubt() {
+        Stream<Integer> cutBack = schedule.days().stream()
+                .filter(day -> day.cutOff() != null && day.number() >= schedule.firstRetainedDay())
+                .map(Day::number);
+        return Stream.concat(schedule.lost().newestInDoubt(this).stream(), cutBack)
+                .max(Integer::compare);
+    }
+
+    /**
+     * The minute by which embargoes end. That is the one being published, which no wrong clock can move ahead. But an abandonment
+     * sets it to the next midnight, so the clocks must have reached it too.
+     */
+    public int embargoMinute(RealTime time, long ownMillis) {
+        Publication published = progress.published();
+        if (published == null) {
+            return Math.min(progress.nextMinute(), Minutes.of(time.earliestOr(ownMillis)));
+        }
+        int reached = Math.max(published.minute() + 1, Minutes.of(time.earliestOr(0)));
+        return Math.min(progress.nextMinute(), reached);
+    }
+
+    /** Whether the minute was published, and is only on nodes that may yet return. */
+    private boolean wasCutOff(int minute) {
+        return schedule.day(Minutes.day(minute))
+                .filter(day -> day.firstMinute() <= minute)
+                .map(Day::cutOff)
+                .filter(end -> minute <= end.minute())
+                .isPresent();
     }
 
     /** Whether the newest publication, or the lack of one, really is the newest that anyone has seen. */

@@ -15,6 +15,7 @@ import hushcount.server.control.PaperCluster;
 import hushcount.server.identity.NodeAddress;
 import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
+import hushcount.server.settings.Lateness;
 import hushcount.server.store.Directories;
 import hushcount.server.store.DiskGuard;
 import hushcount.server.store.FileCopier;
@@ -170,7 +171,7 @@ class SharedFilesTest extends StagedViews {
         String nowhere = "0".repeat(64);
         DayPlan plan = new PaperCluster(1, 0).state.schedule().days().getFirst().plan();
         freeBytes.set(RESERVE + (3 << 20));
-        name(nowhere, new Day(plan.withCatalogue(frozen), Duration.ZERO, Duration.ZERO, false, null));
+        name(nowhere, new Day(plan.withCatalogue(frozen), Lateness.of(Duration.ZERO), Duration.ZERO, false, null));
         SharedFiles taker = start("n2");
 
         Eventually.await("both are sought", () -> taker.isLost(nowhere));

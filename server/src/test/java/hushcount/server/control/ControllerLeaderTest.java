@@ -49,6 +49,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -78,6 +79,8 @@ class ControllerLeaderTest implements Peers {
     private boolean archivesAreWhole;
 
     private CompletableFuture<Integer> storesMark = CompletableFuture.completedFuture(0);
+    private final List<CompletableFuture<OptionalInt>> unansweredMarks = new ArrayList<>();
+    private boolean storeIsSilent;
     private ViewBoard board = new ViewBoard();
     private ControllerLeader leadership;
 
@@ -287,11 +290,66 @@ class ControllerLeaderTest implements Peers {
     }
 
     @Test
-    @KnownBug(ids = "L219", shownBy = "a second release of the minute under the same secret")
-    void norDoTheyIfTheStoreHadYetToHearOfTheMinute() throws Exception {
+    void withAStoreTheyHaltTheCluster() throws Exception {
         addStore();
         publishAndPutImagesBack();
         assertThatTheMinuteIsNotPublishedAgain();
+        assertThat(posted().halted()).isTrue();
+    }
+
+    @Test
+    void noReleaseIsPublishedBeforeTheStoreHasItsMark() throws Exception {
+        addStore();
+        storeIsSilent = true;
+        closeMinute();
+        closeMinute();
+        assertThat(posted().published()).isNull();
+        assertThat(leadership.waitsForStore()).contains("it has not answered");
+
+        assertThat(unansweredMarks.getLast().complete(OptionalInt.empty())).isTrue();
+        report();
+        assertThat(posted().accountedMinute()).isEqualTo(FIRST_MINUTE);
+    }
+
+    @Test
+    void aMarkThatShowsAForgottenReleaseHaltsTheCluster() throws Exception {
+        addStore();
+        storeIsSilent = true;
+        closeMinute();
+        assertThat(unansweredMarks.getLast().complete(OptionalInt.of(FIRST_MINUTE)))
+                .isTrue();
+        report();
+        assertThat(posted().halted()).isTrue();
+        assertThat(posted().published()).isNull();
+    }
+
+    @Test
+    void theOperatorsWordLetsReleasesGoWithoutMarksUntilTheStoreAnswers() throws Exception {
+        addStore();
+        storeIsSilent = true;
+        closeMinute();
+        leadership.goOnWithoutStore();
+        report();
+        closeMinute();
+        int excused = posted().accountedMinute();
+        assertThat(excused).isGreaterThan(FIRST_MINUTE);
+        assertThat(unansweredMarks).as("requests that pile up").hasSize(2);
+
+        // So late an answer has seen the cluster's own marks since.
+        assertThat(unansweredMarks.getLast().complete(OptionalInt.of(excused + 5)))
+                .isTrue();
+        closeMinute();
+        assertThat(posted().halted()).isFalse();
+        assertThat(posted().accountedMinute()).isEqualTo(excused);
+    }
+
+    private CompletableFuture<OptionalInt> mark(View view) {
+        if (storeIsSilent) {
+            unansweredMarks.add(new CompletableFuture<>());
+            return unansweredMarks.getLast();
+        }
+        storesMark = CompletableFuture.completedFuture(view.progress().settledMinute());
+        return CompletableFuture.completedFuture(OptionalInt.empty());
     }
 
     @Test
@@ -313,15 +371,14 @@ class ControllerLeaderTest implements Peers {
     }
 
     @Test
-    void theStepThatFinalizesAnUpgradeKeepsTheStoresFolder() throws Exception {
-        moveTo(Level.FIRST);
-        addStore();
-        closeMinute();
-        assertThat(replica.machine.state().schedule().writer()).isNull();
+    void theStepFromLevel4IsNoTakeover() throws Exception {
+        paper.state = replica.machine.state();
+        paper.order(new AdminRequest.ApplyConfig(SettingsToml.parse("store.url = 's3://counts?region=north'")));
+        assertThat(paper.state.schedule().writer()).isNull();
 
-        moveTo(new Level(4, 5));
+        restartWith(paper.state.withNext(paper.state.topology().roster().with(Level.FIRST)));
         report();
-        assertThat(replica.machine.state().schedule().writer().generation()).isEqualTo(1);
+        assertThat(replica.machine.state().schedule().writer().generation()).isZero();
     }
 
     @Test
@@ -346,11 +403,6 @@ class ControllerLeaderTest implements Peers {
         restart();
         closeMinute();
         assertThat(replica.machine.state().view().standing(last)).isInstanceOf(View.Published.class);
-    }
-
-    private void moveTo(Level level) throws Exception {
-        ControllerState old = replica.machine.state();
-        restartWith(old.withNext(old.topology().roster().with(level)));
     }
 
     private void restartWith(ControllerState state) throws Exception {
@@ -432,7 +484,8 @@ class ControllerLeaderTest implements Peers {
                         null,
                         null,
                         _ -> Optional.empty(),
-                        _ -> storesMark),
+                        _ -> storesMark,
+                        this::mark),
                 roster,
                 new NodeReports());
     }
@@ -482,6 +535,9 @@ class ControllerLeaderTest implements Peers {
             return archivesAreWhole
                     ? CompletableFuture.completedFuture(Json.write(0))
                     : CompletableFuture.failedFuture(new IOException(node + " lacks the day's end"));
+        }
+        if (method == PeerMethod.FENCE) {
+            return CompletableFuture.completedFuture(new byte[0]);
         }
         assertThat(method).isEqualTo(PeerMethod.WITNESS);
         Witness.Request asked = Json.read(request, Witness.Request.class);

@@ -34,6 +34,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class FoundingTest {
+    private static final OwnersProof.Challenge CHALLENGE = new OwnersProof.Challenge("cluster", "nonce");
     private static final long NOW = PaperCluster.START.toEpochMilli();
 
     private final PaperCluster cluster = new PaperCluster(1, 0);
@@ -130,8 +131,7 @@ class FoundingTest {
     @Test
     void aFirstTokenGivesACopyNoOrderWithoutTheAuthoritysKey() throws IOException, GeneralSecurityException {
         Founding founding = startFromCopy();
-        String strangers = OwnersProof.make(
-                KeyPairGenerator.getInstance("EC").generateKeyPair().getPrivate());
+        String strangers = claimBy(KeyPairGenerator.getInstance("EC").generateKeyPair());
         for (AdminRequest order : List.of(
                 new AdminRequest.Begin(),
                 new AdminRequest.AbandonDay(LocalDate.ofEpochDay(Minutes.day(Minutes.of(NOW)))),
@@ -142,7 +142,7 @@ class FoundingTest {
             assertThatThrownBy(() -> order(founding, order)).hasMessageMatching(".*(restored|ca.key).*");
         }
 
-        order(founding, new AdminRequest.Claim(OwnersProof.make(authority.getPrivate())));
+        order(founding, new AdminRequest.Claim(claimBy(authority)));
         assertThat(cluster.state.progress().halted()).isTrue();
         order(founding, new AdminRequest.Begin());
         assertThat(cluster.state.progress().halted()).isFalse();
@@ -160,7 +160,7 @@ class FoundingTest {
         var abandon = new AdminRequest.AbandonDay(LocalDate.ofEpochDay(Minutes.day(Minutes.of(NOW))));
         assertThatThrownBy(() -> order(founding, abandon)).hasMessageContaining("restored");
 
-        order(founding, new AdminRequest.Claim(OwnersProof.make(authority.getPrivate())));
+        order(founding, new AdminRequest.Claim(claimBy(authority)));
         assertThat(cluster.state.progress().holds()).isEmpty();
         assertThat(cluster.state.progress().rolledBack()).isTrue();
     }
@@ -173,8 +173,15 @@ class FoundingTest {
     }
 
     private void order(Founding founding, AdminRequest request) {
-        founding.admit(request, cluster.state.progress());
+        founding.admit(
+                request,
+                cluster.state.progress(),
+                proof -> OwnersProof.holds(proof, authority.getPublic(), CHALLENGE, OwnersProof.Purpose.CLAIM));
         cluster.order(request);
+    }
+
+    private static String claimBy(KeyPair key) throws IOException {
+        return OwnersProof.make(key.getPrivate(), CHALLENGE, OwnersProof.Purpose.CLAIM);
     }
 
     private Founding from(NodeDirectory folder) throws IOException {

@@ -275,6 +275,13 @@ public final class PaperCluster {
         }
     }
 
+    /** Until then no order gives up data, since the nodes may yet mend the trouble. */
+    public void waitOutARestart() {
+        for (int second = 0; second <= 20; second++) {
+            report((_, _) -> List.of());
+        }
+    }
+
     public void waitUntilGone() {
         for (long waited = 0; waited <= Silence.GONE_AFTER.toMillis(); waited += 1000) {
             report((_, _) -> List.of());

@@ -15,6 +15,7 @@ import hushcount.server.counter.query.CounterReader;
 import hushcount.server.identity.Genesis;
 import hushcount.server.identity.Genesis.HashKey;
 import hushcount.server.peer.Peers;
+import hushcount.server.settings.Lateness;
 import hushcount.server.settings.Settings;
 import hushcount.server.shuffle.feed.DeltaFeed;
 import hushcount.server.store.DiskGuard;
@@ -90,7 +91,9 @@ final class CounterCluster extends StagedViews implements AutoCloseable {
         random = new Random(seed);
         for (int day = DAY; day < DAY + 4; day++) {
             references.put(day, new Reference(day, parameters));
-            days.put(day, new Day(references.get(day).plan, Duration.ZERO, Duration.ZERO, SHARDS, false, null));
+            days.put(
+                    day,
+                    new Day(references.get(day).plan, Lateness.of(Duration.ZERO), Duration.ZERO, SHARDS, false, null));
         }
         placement = Placement.on(List.of(nodes));
         beginAt(firstMinute, 1);
@@ -265,8 +268,9 @@ final class CounterCluster extends StagedViews implements AutoCloseable {
     /** Gives the days from one on another number of shards. */
     void divide(int fromDay, int count) {
         shards = count;
-        days.replaceAll((number, day) ->
-                number < fromDay ? day : new Day(day.plan(), Duration.ZERO, Duration.ZERO, count, false, null));
+        days.replaceAll((number, day) -> number < fromDay
+                ? day
+                : new Day(day.plan(), Lateness.of(Duration.ZERO), Duration.ZERO, count, false, null));
         announce();
     }
 
@@ -299,7 +303,7 @@ final class CounterCluster extends StagedViews implements AutoCloseable {
     }
 
     void replacePlan(Reference other) {
-        days.put(other.plan.day(), new Day(other.plan, Duration.ZERO, Duration.ZERO, shards, false, null));
+        days.put(other.plan.day(), new Day(other.plan, Lateness.of(Duration.ZERO), Duration.ZERO, shards, false, null));
         announce();
     }
 

@@ -20,6 +20,12 @@ class CatalogueImportTest extends WithStagedNode {
             `` ! {"track":"hit","artist":["Ada",null," Bo"]}
             `` ! track,artist/hit,"[""Ada"", ""Bo""]"
             ?split_artist=, ! track,artist/hit,"Ada, Bo"
+            `` ! track,artist/hit,"['Ada', 'Bo']"
+            `` ! track,artist/hit,['Ada' 'Bo']
+            `` ! track,artist/hit,"('Ada', None, 'Bo',)"
+            `` ! track,artist/hit,"c(""Ada"", ""Bo"")"
+            ?split_artist=,%20 ! track,artist/hit,"['Ada', 'Bo']"
+            ?split_artist=%5B%5D ! track,artist/hit,"{Ada,Bo}"
             ?artist=names&split_artist=%7C ! [{"track":" hit ","names":"Ada|Bo"}]
             """)
     void aCellMayListSeveralArtists(String query, String file) throws Exception {
@@ -45,6 +51,50 @@ class CatalogueImportTest extends WithStagedNode {
 
         assertThat(node.get(export).text()).isEqualTo(before);
         assertThat(node.get("/v1/top?group_by=artist").text()).isEqualTo(sums);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '!', quoteCharacter = '`', textBlock = """
+            ['Ada'] ! ["D'Arcy", 'Tyler, The Creator', 'Zo\\xeb']
+            ['Ada'] ! ['D\\'Arcy','Tyler, The Creator','Zoë']
+            {Ada} ! {D'Arcy,NULL,"Tyler, The Creator",Zoë}
+            [Ada] ! ['D\\'Arcy', 'Tyler, The Creator', Zoë]
+            """)
+    void listsAreReadAsPandasClickHousePostgresqlAndDuckDbPrintThem(String solo, String trio) throws Exception {
+        String file = "track,artist\nhit," + solo + "\nhit,\"" + trio.replace("\"", "\"\"") + "\"";
+
+        assertThat(warnings("", file)).isEmpty();
+        assertThat(groups("artist")).containsExactlyInAnyOrder("Ada", "D'Arcy", "Tyler, The Creator", "Zoë");
+    }
+
+    @Test
+    void aNameInBracketsAmongOthersStaysANameWithAWarning() throws Exception {
+        assertThat(warnings("", "track,artist\nhit,[unknown]\nhit,Ada")).contains("[unknown]", "'artist=[]'");
+        assertThat(groups("artist")).containsExactlyInAnyOrder("[unknown]", "Ada");
+        assertThat(warnings("", "track,artist\nhit,\"[{'name': 'Ada'}]\"")).contains("export their names alone");
+        assertThat(warnings("", "track,album\nhit,['Low Tide']")).contains("'album=[]'");
+    }
+
+    @Test
+    void aColumnThatSeemedToHoldListsMustGoOnSo() throws Exception {
+        String lists = IntStream.range(0, 300).mapToObj(n -> "t,{a" + n + "}\n").collect(Collectors.joining());
+
+        assertThat(store("", "track,artist\n" + lists + "hit,Ada").refusal()).contains("line 302", "no list");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '!', quoteCharacter = '`', textBlock = """
+            track,artist_id|hit,77.0 ! restore ! artist_id ! 77
+            track,artist|hit,'+44 ! restore ! artist ! +44
+            track\tartist|hit\tD\\'Arcy ! backslashes ! artist ! D'Arcy
+            track,title|hit,"12\\" Mix" ! backslash-quotes ! title ! 12" Mix
+            track,title|hit,2.0,| ! spare-separator ! title ! 2.0
+            """)
+    void whatAnExportChangedIsRefusedUntilItsHabitIsNamed(String file, String habit, String column, String real)
+            throws Exception {
+        assertThat(store("", file.replace('|', '\n')).refusal()).contains("--csv " + habit);
+        assertThat(warnings("?csv=" + habit, file.replace('|', '\n'))).isEmpty();
+        assertThat(groups(column)).containsExactly(real);
     }
 
     @Test
@@ -83,7 +133,14 @@ class CatalogueImportTest extends WithStagedNode {
                 "2020-03-06 00:00:00-05",
                 "2020-03-06T14:00:00+0900",
                 "2020-03-05T23:00-06:00",
-                "2020-03-06 05:00:00 UTC"
+                "2020-03-06 05:00:00 UTC",
+                "2020-03-06 00:00:00.000 America/New_York",
+                "2020-03-06T00:00-05:00[America/New_York]",
+                "2020-03-06T05:00Z[UTC]",
+                "2020-03-06 05:00:00 +0000 UTC",
+                "2020-03-06 10:45:00 +0545 +0545",
+                "2020/03/06 05:00:00 +0000",
+                "2020/3/5 9:00:00 PM GMT-0800 (Pacific Standard Time)"
             })
     void aTimeOfReleaseIsKeptInUtc(String cell) throws Exception {
         store("", "track,released\nhit," + cell);
@@ -95,6 +152,11 @@ class CatalogueImportTest extends WithStagedNode {
     void aTimeWithoutAnOffsetIsLeftOutWithAWarningUnlessItIsADatabasesMidnight() throws Exception {
         assertThat(warnings("", "track,released\nhit,2020-03-06 00:00:00")).isEmpty();
         assertThat(warnings("", "track,released\nhit,2020-03-06 05:00")).contains("no offset from UTC");
+        assertThat(warnings("", "track,released\nhit,2020/3/6 5:00 PM")).contains("no offset from UTC");
+        assertThat(warnings("?date_format=M/d/yyyy+HH:mm", "track,released\nhit,3/6/2020 17:00"))
+                .contains("no offset from UTC");
+        assertThat(warnings("?date_format=M/d/yyyy+h:mm", "track,released\nhit,3/6/2020 5:00"))
+                .contains("no offset from UTC");
         assertThat(groups("released")).containsExactly("2020-03-06");
     }
 
@@ -123,6 +185,10 @@ class CatalogueImportTest extends WithStagedNode {
             `` ! track,released|hit,4/26/2024 ! --date-format
             `` ! track,released|hit,06032026 ! --date-format
             `` ! track,released|hit,2026-03-06T25:00Z ! line 2
+            `` ! track,released|hit,2026-03-06 12:00 CST ! an offset or a full name
+            `` ! track,released|hit,2026-03-06 12:00 America/Gotham ! an offset or a full name
+            `` ! track,released|hit,2026-03-06 12:00 or later ! an offset or a full name
+            ?date_format=M/d/yyyy+HH:mm+z ! track,released|hit,3/6/2026 12:00 IST ! an offset or a full name
             `` ! track,artist,artist_id|hit,Ada; Bo,a1 ! one id for each artist
             ?date_format=d/M/yyyy ! track,released|hit,4/26/2024 ! line 2
             ?date_format=M/d/yy ! track,released|hit,4/26/99 ! four digits
@@ -146,6 +212,9 @@ class CatalogueImportTest extends WithStagedNode {
     @ParameterizedTest
     @CsvSource({
         "'',20260306,2026-03-06",
+        "?date_format=M/d/yy%20from%201940,10/26/85,1985-10-26",
+        "?date_format=M/d/yy%20from%201940,10/26/19,2019-10-26",
+        "?date_format=d%20MMM%20yyyy,6 Sept 2019,2019-09-06",
         "'',2026/3/6,2026-03-06",
         "'',1999-00-00,1999",
         "'',1999-04-00,1999-04",
@@ -153,6 +222,12 @@ class CatalogueImportTest extends WithStagedNode {
         "'',0000-00-00,''",
         "?date_format=M/d/yyyy,4/26/2024,2024-04-26",
         "?date_format=M/d/yyyy,1999,1999",
+        "'',0000-00-00 00:00:00,''",
+        "'',2024-11-03 01:30 America/New_York,2024-11-03T06:30Z",
+        "?date_format=M/d/yyyy,2024-04-26T05:00Z,2024-04-26T05:00Z",
+        "?date_format=M/d/yyyy+HH:mm+VV,4/26/2024 12:00 America/New_York,2024-04-26T16:00Z",
+        "?date_format=M/d/yyyy+h:mm+a+xx,4/26/2024 5:00 PM -0400,2024-04-26T21:00Z",
+        "?date_format=M/d/yyyy+HH:mm+z,4/26/2024 12:00 UTC,2024-04-26T12:00Z",
     })
     void releaseDatesAreReadAsDatabasesAndSpreadsheetsWriteThem(String query, String text, String date)
             throws Exception {

@@ -61,6 +61,44 @@ class CatalogueTest extends WithStagedNode {
     }
 
     @Test
+    void namesAreFoundListedOrNotAndNamesakesAreToldApart() throws Exception {
+        store("", """
+                track,artist,album,album_id,label
+                t1,Adaline,Greatest Hits,g1,Harbour
+                t2,Bo,Greatest Hits,g2,Attic
+                t3,Adá,Noon,n1,Harbour
+                t4,Adaline; Bo,Greatest Hits,g1,Harbour
+                """);
+
+        assertThat(names("search=ADA"))
+                .containsExactly(
+                        "Adá|null|[]",
+                        "Adaline|null|[]",
+                        "Noon|null|[\"Adá\"]",
+                        "Greatest Hits|\"g1\"|[\"Adaline\",\"Bo\"]");
+        assertThat(names("search=ada&n=1")).containsExactly("Adá|null|[]");
+        assertThat(names("search=t&columns=label")).containsExactly("Attic|null|[]");
+        assertThat(names("name=Greatest+Hits")).hasSize(2);
+        assertThat(names("name=Greatest+Hits&id=g2")).containsExactly("Greatest Hits|\"g2\"|[\"Bo\"]");
+        assertThat(names("name=greatest+hits")).isEmpty();
+        for (String wrong :
+                List.of("", "search=a&name=a", "search=a&n=101", "search=a&columns=title", "search=a&id=1")) {
+            assertThat(node.get("/v1/catalogue/names?" + wrong).status())
+                    .as(wrong)
+                    .isEqualTo(400);
+        }
+    }
+
+    private List<String> names(String query) throws Exception {
+        return node.get("/v1/catalogue/names?" + query)
+                .json()
+                .required("names")
+                .valueStream()
+                .map(one -> one.required("name").asString() + "|" + one.required("id") + "|" + one.required("artists"))
+                .toList();
+    }
+
+    @Test
     void anIdMayHaveAThousandRecordsAndNoMore() throws Exception {
         String most = "track,title\nhit,Lanterns\n" + "UNKNOWN,Untitled\n".repeat(1000);
 
@@ -228,14 +266,22 @@ class CatalogueTest extends WithStagedNode {
     }
 
     @Test
-    void aNodeThatLacksTheNewestAnswersFromTheOneBeforeAndNeverWithoutNames() throws Exception {
-        node.catalogue.name("on its way");
+    void aNodeThatLacksTheNewestNeverAnswersFromTheOneBefore() throws Exception {
         assertThat(cells(node.get("/v1/top?n=1"), "artist")).containsExactly("Ada; Bo");
 
+        node.catalogue.name("on its way");
+
+        assertThat(node.get("/v1/top?n=1").refusal()).startsWith("503").contains("no copy of the catalogue");
+        assertThat(node.get("/v1/counts?" + HIT).status()).isEqualTo(503);
         node.post("operator", "/v1/catalogue/remove", "application/json", "{}");
         assertThat(node.get("/v1/counts?" + HIT).json().has("title")).isFalse();
-        node.catalogue.name("on its way");
-        assertThat(node.get("/v1/top").refusal()).startsWith("503");
+    }
+
+    @Test
+    void aReadWaitsForACopyThatIsOnItsWay() throws Exception {
+        node.catalogue.arriveLate();
+
+        assertThat(cells(node.get("/v1/top?n=1"), "artist")).containsExactly("Ada; Bo");
     }
 
     private StagedNode.Answer store(String query, String body) throws Exception {

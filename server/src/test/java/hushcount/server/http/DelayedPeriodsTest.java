@@ -11,6 +11,7 @@ import hushcount.privacy.DayPlan;
 import hushcount.privacy.Delays;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.RuleVersions;
+import hushcount.server.settings.Lateness;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -70,6 +71,19 @@ class DelayedPeriodsTest extends WithStagedNode {
         assertThat(marks(rows(HOURS + "&region=US"))).isEqualTo("--DD--");
         assertThat(marks(rows(HOURS + "&region=LI"))).isEqualTo("--DD--");
         assertThat(marks(rows(HOURS + "&region=DE"))).isEqualTo("------");
+    }
+
+    @Test
+    void aBacklogOfHoursMarksEveryHourThatItLeftAndTheOneThatItEntered() throws Exception {
+        node.controller.lateness = Lateness.DAY;
+        node.controller.announce();
+        holdTheUs("2026-03-06T01:00:00Z", "2026-03-06T03:50:00Z");
+        List<JsonNode> hours = rows(HOURS + "&region=US");
+        // Long delays are placed only to within half their length, so the hour before the outage is marked too.
+        assertThat(marks(hours)).isEqualTo("-DDDD-");
+        assertThat(marks(rows(HOURS + "&region=DE"))).isEqualTo("------");
+        assertThat(hours.getFirst().required("delayed_as_of").asString()).isEqualTo("2026-03-06T00:59:00Z");
+        assertThat(hours.get(1).required("delayed_as_of").asString()).isEqualTo("2026-03-06T05:00:00Z");
     }
 
     @Test

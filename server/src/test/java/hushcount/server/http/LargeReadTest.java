@@ -103,7 +103,7 @@ class LargeReadTest extends WithStagedNode {
         return new LookUps(
                         Environment.SYSTEM,
                         node.counters,
-                        new Editions(new Catalogues(releases, node.catalogue).current(), List.of()),
+                        new Editions(new Catalogues(Environment.SYSTEM, releases, node.catalogue).current(), List.of()),
                         room)
                 .one(releases.latest(), null, Map.of("track", "hit", "region", "US"));
     }

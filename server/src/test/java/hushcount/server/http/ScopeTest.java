@@ -57,23 +57,30 @@ class ScopeTest extends WithStagedNode {
             "region=US");
 
     /** By route, its questions. One that holds a brace is posted. */
-    private static final Map<String, List<String>> QUESTIONS = Map.of(
-            "GET /v1/top", each(LISTINGS, "n=2&%s", "group_by=label&%s", "group_by=region&%s"),
-            "GET /v1/risers", each(LISTINGS, "since=1h&%s", "since=6h&%s", "since=6h&group_by=artist&%s"),
-            "GET /v1/releases/{minute}/counts", each(LISTINGS, "%s", "format=csv&%s"),
-            "GET /v1/releases/stream", each(LISTINGS, SPAN + "rows=true&%s"),
-            "GET /v1/counts", each(KEYS, "%s", "since=6h&%s"),
-            "GET /v1/series", each(KEYS, SPAN + "%s"),
-            "POST /v1/counts",
+    private static final Map<String, List<String>> QUESTIONS = Map.ofEntries(
+            Map.entry("GET /v1/top", each(LISTINGS, "n=2&%s", "group_by=label&%s", "group_by=region&%s")),
+            Map.entry("GET /v1/risers", each(LISTINGS, "since=1h&%s", "since=6h&%s", "since=6h&group_by=artist&%s")),
+            Map.entry("GET /v1/releases/{minute}/counts", each(LISTINGS, "%s", "format=csv&%s")),
+            Map.entry("GET /v1/releases/stream", each(LISTINGS, SPAN + "rows=true&%s")),
+            Map.entry("GET /v1/counts", each(KEYS, "%s", "since=6h&%s")),
+            Map.entry(
+                    "GET /v1/ratio",
+                    each(KEYS, "over.region=DE&%s", "over.track=own&%s", "track=own&since=6h&over.%s")),
+            Map.entry("GET /v1/series", each(KEYS, SPAN + "%s")),
+            Map.entry(
+                    "POST /v1/counts",
                     each(
                             inJson(KEYS),
                             "{'keys':[%s]}",
                             "{'group_by':['album'],'keys':[%s]}",
                             "{'group_by':['region'],'keys':[%s]}",
-                            "{'keys':[{'track':'own'},%s]}"),
-            "POST /v1/series", each(inJson(KEYS), "{'per':'1d','keys':[%s]}"),
-            "POST /v1/movers", each(inJson(KEYS), "{'since':'1h','keys':[%s]}"),
-            "GET /v1/catalogue", List.of(""));
+                            "{'keys':[{'track':'own'},%s]}")),
+            Map.entry("POST /v1/series", each(inJson(KEYS), "{'per':'1d','keys':[%s]}")),
+            Map.entry("POST /v1/movers", each(inJson(KEYS), "{'since':'1h','keys':[%s]}")),
+            Map.entry(
+                    "GET /v1/catalogue/names",
+                    List.of("search=a", "search=e&n=3", "name=Bo", "name=Cy", "name=Secret+Album")),
+            Map.entry("GET /v1/catalogue", List.of("")));
 
     private static final Set<String> WITHOUT_KEYS =
             Set.of("GET /v1/releases/latest", "GET /v1/privacy", "GET /v1/privacy/budget", "GET /v1/openapi.yaml");
@@ -180,7 +187,8 @@ class ScopeTest extends WithStagedNode {
         for (String route : QUESTIONS.keySet()) {
             assertThat(alone).as(route).anySatisfy((question, answer) -> {
                 assertThat(question).startsWith(route);
-                assertThat(answer).startsWith("200").contains("Harbour");
+                // A ratio's row repeats no names.
+                assertThat(answer).startsWith("200").contains(route.endsWith("/ratio") ? "numerator" : "Harbour");
             });
         }
     }

@@ -19,6 +19,8 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SignOnTest extends WithStagedNode {
     private StagedProvider provider;
@@ -119,9 +121,10 @@ class SignOnTest extends WithStagedNode {
         assertThat(finish("nonce=mine").json().get("detail").asString()).contains("no claim named groups");
     }
 
-    @Test
-    void aDeviceIsToldToSlowDown() throws Exception {
-        provider.serve("/token", 400, Map.of("error", "slow_down"));
+    @ParameterizedTest
+    @CsvSource({"400,slow_down", "429,slow_down", "429,too_many_requests"})
+    void aDeviceIsToldToSlowDown(int status, String error) throws Exception {
+        provider.serve("/token", status, Map.of("error", error));
 
         assertThat(step("finish-device", "device_code=d")
                         .json()

@@ -21,6 +21,7 @@ final class StagedBackups implements DayBackups {
                 Map.of(day, 1),
                 Map.of(day, "staged"),
                 Map.of(),
+                Map.of(),
                 "2026-03-05T0000.controller",
                 null,
                 null);

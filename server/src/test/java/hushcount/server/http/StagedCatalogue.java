@@ -11,10 +11,12 @@ import java.time.Instant;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Keeps catalogues in a folder, and has the staged controller name the newest. */
 final class StagedCatalogue implements CatalogueStore {
     private final Map<String, CheckedFile> files = new ConcurrentHashMap<>();
+    private final AtomicBoolean isLate = new AtomicBoolean();
     private final StagedController controller;
     private final Path directory;
 
@@ -25,7 +27,12 @@ final class StagedCatalogue implements CatalogueStore {
 
     @Override
     public Optional<CheckedFile> content(String id) {
-        return Optional.ofNullable(files.get(id));
+        return isLate.getAndSet(false) ? Optional.empty() : Optional.ofNullable(files.get(id));
+    }
+
+    /** The next look finds no copy. */
+    void arriveLate() {
+        isLate.set(true);
     }
 
     @Override

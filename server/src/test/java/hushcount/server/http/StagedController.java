@@ -13,7 +13,10 @@ import hushcount.server.admin.Status;
 import hushcount.server.admin.Ticket;
 import hushcount.server.identity.NodeAddress;
 import hushcount.server.identity.Token;
+import hushcount.server.settings.Lateness;
+import hushcount.server.tls.OwnersProof;
 import hushcount.server.view.Day;
+import hushcount.server.view.Incident;
 import hushcount.server.view.LedgerShard;
 import hushcount.server.view.Level;
 import hushcount.server.view.LostDays;
@@ -58,6 +61,8 @@ final class StagedController extends StagedViews implements ControllerClient {
     volatile int endOfFirstDay = Minutes.lastOf(Minutes.day(FIRST));
 
     volatile List<Integer> givenUpOfSecondDay = List.of();
+    volatile Lateness lateness = Lateness.of(Duration.ofHours(1));
+    volatile List<Incident> incidents = List.of();
     volatile int lostThrough;
     volatile boolean onTestClock = true;
     volatile boolean reachable = true;
@@ -93,7 +98,7 @@ final class StagedController extends StagedViews implements ControllerClient {
             int last = plan.day() == Minutes.day(FIRST) ? endOfFirstDay : Minutes.lastOf(plan.day());
             days.add(new Day(
                             plan,
-                            Duration.ofHours(1),
+                            lateness,
                             Duration.ofMinutes(5),
                             closed,
                             closed ? new Publication(last, List.of()) : null)
@@ -122,7 +127,8 @@ final class StagedController extends StagedViews implements ControllerClient {
                         catalogue,
                         null,
                         null,
-                        null),
+                        null,
+                        incidents),
                 new Progress(
                         published < FIRST ? null : new Publication(published, List.of()),
                         published + 1,
@@ -164,5 +170,15 @@ final class StagedController extends StagedViews implements ControllerClient {
         requests.add(request);
         lastTicket = ticket;
         return CompletableFuture.completedFuture(Json.MAPPER.createObjectNode().put("by", operator));
+    }
+
+    @Override
+    public CompletableFuture<JsonNode> challenge() {
+        return CompletableFuture.completedFuture(Json.MAPPER.valueToTree(new OwnersProof.Challenge("staged", "nonce")));
+    }
+
+    @Override
+    public CompletableFuture<Duration> standIn(String proof) {
+        return CompletableFuture.completedFuture(Duration.ZERO);
     }
 }

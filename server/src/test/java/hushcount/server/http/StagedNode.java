@@ -143,7 +143,6 @@ final class StagedNode implements AutoCloseable {
                 config,
                 address.host(),
                 tls,
-                TlsFiles.authorityKey(directory.resolve("tls")),
                 controller,
                 controller,
                 counters,

@@ -9,7 +9,6 @@ import hushcount.server.identity.NodeAddress;
 import hushcount.server.ingest.Bookmarks.Place;
 import hushcount.server.ingest.Bookmarks.Places;
 import hushcount.server.peer.Peers;
-import hushcount.server.view.Level;
 import hushcount.server.view.Placement;
 import hushcount.server.view.Roster;
 import java.io.IOException;
@@ -37,7 +36,6 @@ class BookmarksTest {
     private final Map<String, Bookmarks> nodes = new HashMap<>();
     private List<String> controller = List.of("n1", "n2", "n3");
     private Set<String> down = Set.of();
-    private Level level = Level.at(5);
 
     @TempDir
     Path folder;
@@ -52,7 +50,7 @@ class BookmarksTest {
     private Roster roster() {
         List<NodeAddress> addresses =
                 NODES.stream().map(id -> new NodeAddress(id, id, 7700, "")).toList();
-        return new Roster(1, addresses, Placement.on(controller)).with(level);
+        return new Roster(1, addresses, Placement.on(controller));
     }
 
     @Test
@@ -89,14 +87,6 @@ class BookmarksTest {
         nodes.get("n5").restore(backup);
 
         assertThat(nodes.get("n2").of("group").places()).containsExactlyInAnyOrder(later, SECOND);
-    }
-
-    @Test
-    void noBackupHoldsThemWhileRelease4MayHaveToReadIt() {
-        nodes.get("n1").save(new Places(List.of(FIRST)));
-        level = Level.FIRST;
-
-        assertThat(nodes.get("n1").backUp()).isEmpty();
     }
 
     @Test

@@ -17,6 +17,7 @@ import hushcount.server.ledger.Fixtures.Event;
 import hushcount.server.peer.Peers;
 import hushcount.server.raft.RaftHost;
 import hushcount.server.raft.host.RatisHost;
+import hushcount.server.settings.Lateness;
 import hushcount.server.store.DiskGuard;
 import hushcount.server.store.FileCopier;
 import hushcount.server.store.MemoryNetwork;
@@ -35,6 +36,7 @@ import hushcount.server.view.Topology;
 import hushcount.server.view.View;
 import hushcount.wire.HashRange;
 import hushcount.wire.Ingest;
+import hushcount.wire.Program;
 import hushcount.wire.Stamp;
 import hushcount.wire.Verdicts;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -182,7 +184,10 @@ final class BareLedgers extends StagedViews implements AutoCloseable {
     void finalizeUpgrade() {
         View view = current();
         Topology topology = view.topology();
-        publish(topology.with(topology.roster().with(Level.at(5))), view.schedule(), view.progress());
+        publish(
+                topology.with(topology.roster().with(Level.at(Program.LEVELS.newest()))),
+                view.schedule(),
+                view.progress());
     }
 
     void set(Progress progress) {
@@ -278,6 +283,6 @@ final class BareLedgers extends StagedViews implements AutoCloseable {
 
     private static Day day(int number, Calibration calibration) {
         DayPlan plan = new DayPlan(number, calibration, new DaySecret("%064x".formatted(number)));
-        return new Day(plan, Duration.ofHours(1), Duration.ofMinutes(5), false, null);
+        return new Day(plan, Lateness.of(Duration.ofHours(1)), Duration.ofMinutes(5), false, null);
     }
 }

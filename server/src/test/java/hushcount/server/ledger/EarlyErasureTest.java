@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import hushcount.fixtures.Eventually;
 import hushcount.formats.Minutes;
 import hushcount.server.ledger.Fixtures.Event;
+import hushcount.server.settings.Lateness;
 import hushcount.server.store.DayKeys;
 import hushcount.server.view.Day;
 import hushcount.server.view.LedgerShard;
@@ -47,7 +48,8 @@ class EarlyErasureTest {
         ledgers = new BareLedgers(root, List.of());
         Schedule schedule = ledgers.current().schedule();
         Day today = schedule.days().getLast();
-        ledgers.set(schedule.with(new Day(today.plan(), Duration.ofHours(6), today.earliness(), false, null)));
+        ledgers.set(
+                schedule.with(new Day(today.plan(), Lateness.of(Duration.ofHours(6)), today.earliness(), false, null)));
         prefer("a");
         for (String node : NODES) {
             ledgers.start(node);

@@ -27,13 +27,10 @@ class HorizonTest implements Clock {
     private OptionalLong agreed = OptionalLong.of(wallMillis);
     private final Horizon horizon = new Horizon(this, _ -> agreed);
     private View view;
-    private View beforeFinalizing;
 
     @BeforeEach
     void takeAView(@TempDir Path root) throws IOException {
         try (BareLedgers ledgers = new BareLedgers(root, List.of())) {
-            beforeFinalizing = ledgers.current();
-            ledgers.finalizeUpgrade();
             view = ledgers.current();
         }
     }
@@ -96,15 +93,6 @@ class HorizonTest implements Clock {
         assertThat(firstKeptDayAloneAfter(Horizon.WAIT_FOR_PLAN.minusSeconds(1)))
                 .isEqualTo(DAY);
         assertThat(firstKeptDayAloneAfter(Duration.ofSeconds(1))).isEqualTo(DAY + 1);
-    }
-
-    @Test
-    void untilTheUpgradeIsFinalizedNoGapIsTakenForAPause() {
-        view = beforeFinalizing;
-        loseTouchAt(DUE - Duration.ofHours(3).toMillis());
-        pass(Duration.ofHours(4));
-
-        assertThat(firstKeptDayAloneAfter(Duration.ofHours(1))).isEqualTo(DAY);
     }
 
     @Test

@@ -21,6 +21,7 @@ import hushcount.server.ledger.Fixtures.Event;
 import hushcount.server.ledger.state.DayRules;
 import hushcount.server.ledger.state.Entry;
 import hushcount.server.ledger.state.Standing;
+import hushcount.server.settings.Lateness;
 import hushcount.server.shuffle.outbox.Chunk;
 import hushcount.server.shuffle.outbox.RowSums;
 import hushcount.server.view.Day;
@@ -130,7 +131,7 @@ abstract class VerdictContract {
         Parameters parameters = rules(day, new Caps(points, 3, 0)).calibration().parameters();
         DayPlan plan = new DayPlan(
                 day, Calibration.of(parameters, new RuleVersions(capRule, 2)), new DaySecret("0".repeat(64)));
-        return new Day(plan, Duration.ofHours(latenessHours), Duration.ZERO, false, null);
+        return new Day(plan, Lateness.of(Duration.ofHours(latenessHours)), Duration.ZERO, false, null);
     }
 
     @Test

@@ -82,7 +82,7 @@ class SettingsTomlTest {
                 new KeySpec(List.of("song"), 0.2, new RollupCaps(400, 12, Repeats.SQUARED)));
         Parameters privacy = new Parameters(1, 1e-8, Lookups.LISTED, new Caps(100, 3, 40), keys, Estimation.NONE);
         assertThat(SettingsToml.parse(EVERYTHING))
-                .isEqualTo(new Settings(privacy, Duration.ofMinutes(90), Duration.ZERO, 400));
+                .isEqualTo(new Settings(privacy, Lateness.of(Duration.ofMinutes(90)), Duration.ZERO, 400));
     }
 
     @Test

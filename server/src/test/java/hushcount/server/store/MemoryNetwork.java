@@ -7,11 +7,13 @@ import hushcount.rpc.RpcHandler;
 import hushcount.server.peer.Peers;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 
 /** Nodes in one process, with links that a test can cut. As over TCP, one lane's calls arrive in order. */
 public final class MemoryNetwork {
@@ -38,6 +40,11 @@ public final class MemoryNetwork {
 
     public void leave(String id) {
         nodes.remove(id);
+    }
+
+    /** Has the first node see its connection to the second break. */
+    public void breakConnection(String from, String to) {
+        Objects.requireNonNull(nodes.get(from)).breakListener.accept(to);
     }
 
     /** Silently drops what goes from the first node to the second. */
@@ -73,6 +80,7 @@ public final class MemoryNetwork {
         private final String id;
         private final Map<Integer, RpcHandler> handlers = new ConcurrentHashMap<>();
         private final Map<String, Executor> lanes = new ConcurrentHashMap<>();
+        private volatile Consumer<String> breakListener = _ -> {};
 
         Node(String id) {
             this.id = id;
@@ -107,6 +115,11 @@ public final class MemoryNetwork {
         @Override
         public void register(int method, RpcHandler handler) {
             handlers.put(method, handler);
+        }
+
+        @Override
+        public void whenBroken(Consumer<String> listener) {
+            breakListener = listener;
         }
 
         private boolean reaches(Node other) {

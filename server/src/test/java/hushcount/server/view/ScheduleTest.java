@@ -6,6 +6,7 @@ import hushcount.privacy.Calibration;
 import hushcount.privacy.DayPlan;
 import hushcount.privacy.DaySecret;
 import hushcount.privacy.Parameters;
+import hushcount.server.settings.Lateness;
 import java.time.Duration;
 import java.util.AbstractList;
 import java.util.List;
@@ -23,7 +24,7 @@ class ScheduleTest {
         public Day get(int index) {
             daysLookedAt++;
             DayPlan plan = new DayPlan(2 * index, CALIBRATION, new DaySecret("1".repeat(64)));
-            return new Day(plan, Duration.ZERO, Duration.ZERO, false, null);
+            return new Day(plan, Lateness.of(Duration.ZERO), Duration.ZERO, false, null);
         }
 
         @Override

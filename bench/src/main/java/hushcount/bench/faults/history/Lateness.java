@@ -1,5 +1,6 @@
 package hushcount.bench.faults.history;
 
+import java.time.Duration;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -9,7 +10,15 @@ import java.util.concurrent.ConcurrentSkipListMap;
 public final class Lateness {
     private final NavigableMap<Long, Long> byStart = new ConcurrentSkipListMap<>();
 
+    /** Whether an event also counts all through its own day, until the first change. */
+    private final boolean wholeDay;
+
     public Lateness(long first) {
+        this(first, false);
+    }
+
+    public Lateness(long first, boolean wholeDay) {
+        this.wholeDay = wholeDay;
         byStart.put(Long.MIN_VALUE, first);
     }
 
@@ -35,11 +44,20 @@ public final class Lateness {
             long expiry = time + period.getValue();
             last = expiry >= period.getKey() ? expiry : Math.min(last, period.getKey() - 1);
         }
-        return last;
+        return acceptsAllDay(time) ? Math.max(last, endOfDay(time)) : last;
     }
 
     private boolean isLate(long time, long clock) {
-        return time < clock - at(clock);
+        return time < clock - at(clock) && !(acceptsAllDay(time) && clock <= endOfDay(time));
+    }
+
+    private boolean acceptsAllDay(long time) {
+        return wholeDay && Objects.equals(byStart.floorKey(time), byStart.firstKey());
+    }
+
+    private static long endOfDay(long time) {
+        long day = Duration.ofDays(1).toMillis();
+        return (Math.floorDiv(time, day) + 1) * day - 1;
     }
 
     @Override

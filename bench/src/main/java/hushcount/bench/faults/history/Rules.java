@@ -104,7 +104,9 @@ public record Rules(
                 parameters.caps().repeats() != Repeats.SQUARED
                         ? spaced(Calibration.of(parameters).levelShares())
                         : SQUARED,
-                new Lateness(privacy.required("lateness_seconds").asLong() * 1000),
+                new Lateness(
+                        privacy.required("lateness_seconds").asLong() * 1000,
+                        privacy.path("accepts_whole_day").asBoolean(false)),
                 privacy.required("earliness_seconds").asLong() * 1000,
                 parameters.lookups() == Lookups.LISTED,
                 privacy.required("known_keys").asBoolean(),

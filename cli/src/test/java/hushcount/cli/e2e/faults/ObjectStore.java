@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.ListObjectVersionsResponse;
 
 /** A real server of S3's protocol on loopback, with one bucket: SeaweedFS, whose command {@code weed} must be on the PATH. */
 public final class ObjectStore implements AutoCloseable {
@@ -118,11 +119,23 @@ public final class ObjectStore implements AutoCloseable {
                 request -> request.bucket("backups").versioningConfiguration(it -> it.status("Enabled")));
     }
 
+    /** Leaves a delete marker over the old versions, as other programs do. */
+    void hide(String name) {
+        administrator.deleteObject(request -> request.bucket("backups").key("prod/" + name));
+    }
+
     boolean hasVersionOf(String prefix) {
-        return !administrator
-                .listObjectVersions(request -> request.bucket("backups").prefix("prod/" + prefix))
-                .versions()
-                .isEmpty();
+        ListObjectVersionsResponse kept = versionsOf(prefix);
+        return !kept.versions().isEmpty() || !kept.deleteMarkers().isEmpty();
+    }
+
+    boolean hasDeleteMarkerIn(String prefix) {
+        return !versionsOf(prefix).deleteMarkers().isEmpty();
+    }
+
+    private ListObjectVersionsResponse versionsOf(String prefix) {
+        return administrator.listObjectVersions(
+                request -> request.bucket("backups").prefix("prod/" + prefix));
     }
 
     /** It then takes connections, and answers none. */
@@ -139,9 +152,10 @@ public final class ObjectStore implements AutoCloseable {
         server.destroyForcibly().onExit().join();
     }
 
-    /** An administrator's first write creates the bucket. */
+    /** An administrator's first write creates the bucket. SeaweedFS then holds the second back for up to 15 s. */
     private boolean takesWrites() {
         try {
+            bucket.put("probe", new byte[1]);
             bucket.put("probe", new byte[1]);
             bucket.delete("probe");
             return true;

@@ -10,6 +10,7 @@ import hushcount.cli.local.LocalNode;
 import hushcount.fixtures.Lengthy;
 import hushcount.fixtures.LoopDisk;
 import hushcount.formats.Minutes;
+import hushcount.server.admin.Status;
 import hushcount.server.backup.continuous.Checkpoint;
 import hushcount.server.store.Directories;
 import java.io.IOException;
@@ -65,7 +66,7 @@ class ObjectStoreIT {
             awaitBackup(drill);
             Instant lost = drill.now();
             store.pause();
-            drill.playMinute();
+            playMinuteWithoutTheStore(drill);
 
             loseEveryMachine(drill);
             store.resume();
@@ -129,10 +130,8 @@ class ObjectStoreIT {
         // All that 4.0.0 leaves of an expired day.
         String remnant = "days/2026-03-01.0123456789ab.2359.closed.plan";
         store.bucket.put(remnant, new byte[1]);
-        store.bucket.delete(remnant);
+        store.hide(remnant);
         try (Drill drill = start(3, "store.local_days = 1\n")) {
-            // A try of that upload that timed out may have arrived after the deletion.
-            store.bucket.deleteAll(remnant);
             drill.playMinute();
             drill.playMinute();
             awaitBackup(drill);
@@ -164,7 +163,10 @@ class ObjectStoreIT {
                     "the expired day is deleted",
                     _ -> !store.hasVersionOf("counts/2026-03-05") && !store.hasVersionOf("days/2026-03-05"));
             assertThat(store.names("days/2026-03-06")).hasSize(2);
-            assertThat(store.hasVersionOf(remnant)).isFalse();
+            drill.await("the remnant's end", () -> !store.hasVersionOf(remnant));
+            drill.await(
+                    "no marker that listings must step over",
+                    () -> !store.hasDeleteMarkerIn("witness/") && !store.hasDeleteMarkerIn("days/"));
         }
     }
 
@@ -195,7 +197,7 @@ class ObjectStoreIT {
             awaitBackup(drill);
             Instant lost = drill.now();
             Files.delete(drill.node("n1").directory().storeCredentials());
-            drill.playMinute();
+            playMinuteWithoutTheStore(drill);
             drill.restartAll(node -> {
                 drill.saveFolder(node);
                 drill.putFolderBack(node);
@@ -275,14 +277,20 @@ class ObjectStoreIT {
     }
 
     @Test
-    void aSilentStoreHoldsReleasesBackOnlyAfterAPowerCut() throws IOException {
+    void aSilentStoreHoldsReleasesBackButNoEvents() throws IOException {
         try (Drill drill = start(3, "")) {
             drill.playMinute();
             store.pause();
-            drill.playMinute();
+            drill.send(100);
+            drill.setClock(drill.now().plus(ofMinutes(1)));
+            assertThat(drill.awaitWithheld("only the object store").halted()).isFalse();
+            assertThat(drill.latest()).contains(START);
+            drill.send(100);
             drill.restart(List.of(drill.node("n2")), _ -> {});
+            store.resume();
             drill.playMinute();
             drill.awaitSettled();
+            store.pause();
 
             drill.restartAll(_ -> {});
             drill.awaitSettled();
@@ -331,12 +339,10 @@ class ObjectStoreIT {
             drill.run("admin", "token", "create", "late", "--role", "analyst").ok();
             drill.playMinute();
             drill.playMinute();
+            assertThat(store.names("witness/").toString())
+                    .as("the marks, once a release can be read")
+                    .contains((Minutes.of(drill.now().toEpochMilli()) - 1) + ".");
             awaitBackup(drill);
-            drill.await(
-                    "the store's mark",
-                    () -> store.names("witness/")
-                            .toString()
-                            .contains((Minutes.of(drill.now().toEpochMilli()) - 1) + "."));
 
             drill.restartAll(_ -> disk.putImageBack(image));
             drill.awaitWithheld("rolled back");
@@ -409,9 +415,7 @@ class ObjectStoreIT {
             drill.await("the former store's note of it", () -> !store.names("2").equals(beforeTheMove));
             drill.playMinute();
             awaitBackup(drill);
-            drill.await(
-                    "the closed day",
-                    () -> store.namesInFolder("new").toString().contains("closed.plan"));
+            assertThat(store.namesInFolder("new")).anyMatch(name -> name.endsWith("closed.plan"));
 
             loseEveryMachine(drill);
             operator(drill, "recover", "--confirm=restore,abandon-day,give-up-days,take-over-store")
@@ -453,6 +457,13 @@ class ObjectStoreIT {
             drill.awaitWithheld("are copies");
             drill.await("the refusal", () -> drill.readStatus(START) == 401);
             assertThat(drill.run("admin", "token", "list").ok()).contains("ingest");
+
+            // These folders may as well be a rehearsal's, beside originals that obey the store's marks.
+            Set<String> marks = store.names("revoked/");
+            drill.run("admin", "token", "revoke", "ingest").failsWith("until the halt ends");
+            drill.run("admin", "abandon-day").ok();
+            drill.awaitStatus("the first look at the folder", Status::needsStoreTakeover);
+            assertThat(store.names("revoked/")).isEqualTo(marks);
         }
     }
 
@@ -471,6 +482,14 @@ class ObjectStoreIT {
                     node.directory().config(), "testClockMillis", drill.now().toEpochMilli());
         });
         drill.awaitWithheld("an earlier cluster");
+    }
+
+    private static void playMinuteWithoutTheStore(Drill drill) {
+        drill.send(100);
+        drill.setClock(drill.now().plus(ofMinutes(1)));
+        drill.awaitWithheld("only the object store");
+        drill.run("admin", "skip-store-check").ok();
+        drill.publishUntil(drill.now());
     }
 
     private static void awaitBackup(Drill drill) {

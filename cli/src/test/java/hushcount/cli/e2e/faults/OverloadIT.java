@@ -111,7 +111,7 @@ class OverloadIT {
                         i % 3 == 0 ? "bot" : batch + "/" + i,
                         "t0",
                         "US",
-                        i % 10 == 1 ? now.minus(Duration.ofHours(2)) : now))
+                        i % 10 == 1 ? now.minus(Duration.ofDays(2)) : now))
                 .toList();
     }
 }

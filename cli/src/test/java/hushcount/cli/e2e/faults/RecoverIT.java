@@ -4,11 +4,13 @@ import static java.time.Duration.ofHours;
 import static java.time.Duration.ofMinutes;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.cli.api.Api;
 import hushcount.cli.e2e.Cli;
 import hushcount.cli.e2e.Drill;
 import hushcount.cli.e2e.Play;
 import hushcount.cli.local.LocalNode;
 import hushcount.fixtures.Lengthy;
+import hushcount.formats.Json;
 import hushcount.server.identity.NodeDirectory;
 import hushcount.server.identity.Role;
 import hushcount.server.tls.Certificates;
@@ -231,7 +233,7 @@ class RecoverIT {
                             "--dir",
                             folder)
                     .ok();
-            assertThat(statusForOwnerOf(folder, drill)).isEqualTo(401);
+            assertThat(statusForOwnerOf(folder, drill)).isEqualTo(409);
         }
     }
 
@@ -258,7 +260,7 @@ class RecoverIT {
                             "--dir",
                             folder)
                     .ok();
-            assertThat(statusForOwnerOf(folder, drill)).isEqualTo(401);
+            assertThat(statusForOwnerOf(folder, drill)).isEqualTo(409);
         }
     }
 
@@ -276,17 +278,36 @@ class RecoverIT {
                 drill.putFolderBack(node);
             });
             drill.awaitWithheld("are copies");
-            assertThat(statusForOwnerOf(drill.cluster.directory(), drill)).isEqualTo(200);
+            String proof = proofOf(drill.cluster.directory(), drill);
+            assertThat(statusFor(proof, drill)).isEqualTo(200);
 
             drill.run("admin", "abandon-day").ok();
             drill.awaitSettled();
             drill.api(Role.OPERATOR).read("/v1/backups").require();
-            assertThat(statusForOwnerOf(drill.cluster.directory(), drill)).isEqualTo(401);
+            assertThat(statusFor(proof, drill)).isEqualTo(401);
+            assertThat(statusForOwnerOf(drill.cluster.directory(), drill)).isEqualTo(409);
         }
     }
 
+    /** The challenge's own status, if the cluster offers none. */
     private static int statusForOwnerOf(Path folder, Drill drill) throws IOException {
-        String proof = OwnersProof.make(Certificates.readKey(folder.resolve("admin/ca.key")));
+        Api.Response offer = drill.cluster.api(drill.node("n1"), "none").read(OwnersProof.CHALLENGE_PATH);
+        return offer.status() == 200 ? statusFor(proofOf(folder, drill), drill) : offer.status();
+    }
+
+    private static String proofOf(Path folder, Drill drill) throws IOException {
+        return OwnersProof.make(
+                Certificates.readKey(folder.resolve("admin/ca.key")),
+                Json.MAPPER.treeToValue(
+                        drill.cluster
+                                .api(drill.node("n1"), "none")
+                                .read(OwnersProof.CHALLENGE_PATH)
+                                .require(),
+                        OwnersProof.Challenge.class),
+                OwnersProof.Purpose.STAND_IN);
+    }
+
+    private static int statusFor(String proof, Drill drill) throws IOException {
         return drill.cluster
                 .api(drill.node("n1"), OwnersProof.AS_TOKEN + proof)
                 .read("/v1/backups")

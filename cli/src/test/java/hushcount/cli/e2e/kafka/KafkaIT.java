@@ -393,7 +393,7 @@ class KafkaIT {
                 broker.client(Map.of("compression.type", "zstd")), new StringSerializer(), new StringSerializer())) {
             for (int partition = 0; partition < latePlays; partition++) {
                 var _ = producer.send(
-                        new ProducerRecord<>("plays", partition, null, play(0, START.minus(ofMinutes(90)))));
+                        new ProducerRecord<>("plays", partition, null, play(0, START.minus(ofMinutes(301)))));
             }
             var _ = producer.send(new ProducerRecord<>("plays", 0, null, "{broken"));
             var _ = producer.send(new ProducerRecord<>("plays", 1, "gone", null));

@@ -172,7 +172,8 @@ final class RandomReads {
         String column = fields.getFirst();
         assertThat(rows.stream().map(row -> row.required(column).asString()))
                 .as(question)
-                .containsAll(truth.dueNames(column, minute));
+                .containsAll(truth.dueNames(fields, minute));
+        assertThat(truth.seesRollup(fields) || rows.isEmpty()).as(question).isTrue();
     }
 
     /** Only a key that the reader's present catalogue lacks may be refused. */

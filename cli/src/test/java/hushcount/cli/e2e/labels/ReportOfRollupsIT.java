@@ -71,15 +71,15 @@ class ReportOfRollupsIT {
     }
 
     @Test
-    void aLabelsTokenGetsItsOwnArtistsAndNotOneWhomItShares() throws IOException {
+    void aLabelsReportDoesNotTellWhichArtistItShares() throws IOException {
         String token = service.cli(Role.OPERATOR)
                 .run("admin", "token", "create", "harbour", "--role", "analyst", "--where", "label=Harbour")
                 .ok()
                 .strip();
 
         assertThat(report(service.cli(Role.ANALYST).with("HUSHCOUNT_TOKEN", token)))
-                .contains("\nplay_artist,Ada,,600,", "\nartist,Bo,,")
-                .doesNotContain("play_artist,Bo");
+                .contains("\nplay_total,Harbour,,630,", "\nartist,Ada,,", "\nartist,Bo,,")
+                .doesNotContain("play_artist");
     }
 
     @Test

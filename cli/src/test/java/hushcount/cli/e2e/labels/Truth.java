@@ -5,6 +5,7 @@ import static java.time.temporal.ChronoUnit.DAYS;
 import hushcount.cli.e2e.labels.RandomCatalogue.Entry;
 import hushcount.server.read.release.Counted;
 import java.time.Instant;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -60,6 +61,11 @@ record Truth(
         return owns(entry) && (seesAhead || entry.isOut());
     }
 
+    /** A label gets no row of a rollup that lacks its name, so that no row's absence tells it of a rival. */
+    boolean seesRollup(Collection<String> fields) {
+        return label.isEmpty() || fields.contains("label");
+    }
+
     /** A track's records in the last edition that had it. */
     private List<Entry> latestOf(String track) {
         return stored.reversed().stream()
@@ -107,10 +113,12 @@ record Truth(
     }
 
     /** The names that a listing of a day's rollup must have: those with a record that is still shown, and no rival's track. */
-    Set<String> dueNames(String column, Instant minute) {
+    Set<String> dueNames(List<String> fields, Instant minute) {
+        String column = fields.getFirst();
         List<Entry> edition = days.get(minute.truncatedTo(DAYS)).edition;
         return edition.stream()
-                .filter(entry -> sees(entry) && stored.getLast().contains(entry))
+                .filter(entry ->
+                        seesRollup(fields) && sees(entry) && stored.getLast().contains(entry))
                 .map(entry -> entry.get(column))
                 .filter(name -> label.isEmpty()
                         || edition.stream()
@@ -141,6 +149,7 @@ record Truth(
                 playsOf(key, period, _ -> stored.getLast().stream().filter(this::sees));
         List<Plays> ofRollup = playsOf(key, period, time -> days.get(time.truncatedTo(DAYS)).edition.stream());
         boolean mayReadRollup = daysOf(period).allMatch(day -> day.rollups.contains(key.keySet()))
+                && seesRollup(key.keySet())
                 && ofRollup.stream().allMatch(some -> ownsTrack(some.track));
         Way byTracks = new Way(ofTracks, Counted.EVENTS);
         Way byRollup = new Way(ofRollup, ofListeners.contains(key.keySet()) ? Counted.LISTENERS : Counted.EVENTS);
@@ -162,7 +171,8 @@ record Truth(
         if (!ofListeners.contains(key.keySet())) {
             return false;
         }
-        return !days.containsKey(period.first.truncatedTo(DAYS))
+        return !seesRollup(key.keySet())
+                || !days.containsKey(period.first.truncatedTo(DAYS))
                 || daysOf(period).anyMatch(day -> {
                     List<Entry> counted = day.edition.stream()
                             .filter(entry -> entry.fits(key))

@@ -4,7 +4,6 @@ import static hushcount.cli.e2e.labels.LabelService.BY_TRACK;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.cli.e2e.Cli;
-import hushcount.fixtures.KnownBug;
 import hushcount.server.identity.Role;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -112,10 +111,18 @@ class WatchesIT {
     }
 
     @Test
-    @KnownBug(ids = "A235", shownBy = "one listener on both sides of midnight")
-    void aWatchCountsAListenerOnce() {
-        assertThat(service.read("change", "counts?since=12h&" + WATCHED + "track=night"))
-                .as("one listener on both sides of midnight")
+    void soDoesARowsAndASums() {
+        String night = "counts?since=12h&" + WATCHED + "track=night";
+        assertThat(service.read("change_low", night)).containsExactly("1");
+        assertThat(service.read("change_high", night)).containsExactly("2");
+        assertThat(service.read("change_low", "counts?since=12h&" + WATCHED + "track=late"))
+                .containsExactly("100");
+
+        Map<String, Object> sum = Map.of(
+                "keys", List.of(Map.of("track", "night", "first_plays_since", "release")),
+                "group_by", List.of(),
+                "since", "12h");
+        assertThat(LabelService.column("change_low", service.api(Role.ANALYST).query("/v1/counts", sum)))
                 .containsExactly("1");
     }
 }

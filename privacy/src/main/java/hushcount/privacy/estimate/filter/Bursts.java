@@ -37,6 +37,11 @@ final class Bursts {
         return new Bursts(rises);
     }
 
+    /** How far below a piece's ratio that of its first minutes may lie. */
+    double riseOf(int piece) {
+        return rises[piece];
+    }
+
     /** A key of one piece gets that piece's whole doubt. One of many pieces was hardly played at the same end of each. */
     Doubt about(double[] events, double perEvent) {
         double down = 0;

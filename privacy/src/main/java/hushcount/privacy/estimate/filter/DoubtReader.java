@@ -32,6 +32,12 @@ final class DoubtReader {
     /** Or so little that they are this many times too high. */
     private static final double LIGHTEST_GROUP = 1.5;
 
+    /**
+     * From version 6 on, such a group's upper ends reach this far, which withholds its keys. A sum is judged as a whole, so it is
+     * withheld only if such groups make up most of it.
+     */
+    private static final double UNMEASURED_GROUP = 4;
+
     /** Below this share of counted events, counts are taken to have stopped following the traffic. */
     private static final double LEAST_KEPT_SHARE = 0.2;
 
@@ -42,6 +48,7 @@ final class DoubtReader {
     private static final double MOST_OVERFLOW = 0.4;
 
     private final boolean paced;
+    private final boolean withholdsUnmeasured;
     private final TallyReader tallies;
     private final TrafficReader traffic;
     private final Demand demand;
@@ -50,12 +57,14 @@ final class DoubtReader {
 
     DoubtReader(
             boolean paced,
+            boolean withholdsUnmeasured,
             TallyReader tallies,
             TrafficReader traffic,
             Demand demand,
             RepeatReader repeats,
             @Nullable DoubtReader everyone) {
         this.paced = paced;
+        this.withholdsUnmeasured = withholdsUnmeasured;
         this.tallies = tallies;
         this.traffic = traffic;
         this.demand = demand;
@@ -106,6 +115,7 @@ final class DoubtReader {
                 lowest,
                 highest,
                 ceiling,
+                withholdsUnmeasured && everyone != null ? Math.max(ceiling, farthest(minute, ofDay)) : ceiling,
                 (1 + overflow) * tallies.events(refused.mean() + ALL_ON_ONE_KEY * refused.stddev()),
                 losses,
                 overflow >= MOST_OVERFLOW || frozen || (everyone == null ? this : everyone).isUnconfirmed(minute));
@@ -154,6 +164,15 @@ final class DoubtReader {
                 ? HIGHEST_CEILING
                 : Math.max(HEAVIEST_GROUP * Math.max(1, (1 + day.lowestRatio(1)) / used), everyone.ceiling(minute));
         return Math.min((1 + highest) / used, most);
+    }
+
+    /**
+     * The same for a group, if nothing is expected of its listeners. A few hundred who play all day leave next to no trace in its
+     * tallies, so only a group with some thousands can rule them out. What would not withhold a value is left to the ceiling.
+     */
+    private double farthest(int minute, double ratioInUse) {
+        double highest = Math.min(tallies.highestRatio(minute), tallies.highestRatio(Anchors.quietest(minute)));
+        return (1 + highest) / (1 + ratioInUse) > UNMEASURED_GROUP ? UNMEASURED_GROUP : 1;
     }
 
     /** Where listening is known to be heavy, much may hide in the sparse tiers, so the tallies must leave less open. */

@@ -14,10 +14,18 @@ import hushcount.privacy.estimate.TimingBias;
  * @param lowest the group's ratio may be this many times the one in use, which is at most 1
  * @param highest its raw events may be this many times what that ratio gives
  * @param ceiling the same if the audience plays as much as is not ruled out, which a small one's tallies hardly do
+ * @param farthest at least the ceiling. It applies to a key's value but not to its noise, which a sum of small groups would inherit.
  * @param mostLost the most events that the caps can have refused of the whole group
  * @param unbounded too few events were counted, or followed, to bound any key from above
  */
-record Doubts(double lowest, double highest, double ceiling, double mostLost, RepeatLosses repeats, boolean unbounded) {
+record Doubts(
+        double lowest,
+        double highest,
+        double ceiling,
+        double farthest,
+        double mostLost,
+        RepeatLosses repeats,
+        boolean unbounded) {
     /** The least standard deviation, between a group's keys, of the logarithm of their ratios. */
     private static final double TASTE_SPREAD = 0.15;
 
@@ -54,9 +62,9 @@ record Doubts(double lowest, double highest, double ceiling, double mostLost, Re
         double usualUp = hypot(Math.max((highest - 1) * (1 + ratio), timing.up()), ratio * (taste - 1))
                 + ratio * repeats.leftOut();
         double ownRepeats = repeats.ratioOfKey(before, now);
-        double mostUp = Math.max(usualUp, (ceiling - 1) * (1 + ratio) + timing.up()) + ceiling * ownRepeats;
+        double mostUp = Math.max(usualUp, (farthest - 1) * (1 + ratio) + timing.up()) + ceiling * ownRepeats;
         // Those doubts all stand for the same unmeasured refusals, and no key has lost more than its whole group.
-        double room = Math.max((ceiling - 1) * (1 + ratio), mostLost / Math.max(1, Math.abs(counted)) - ratio);
+        double room = Math.max((farthest - 1) * (1 + ratio), mostLost / Math.max(1, Math.abs(counted)) - ratio);
 
         double added = raw.mean() - direct.mean();
         double clearlyAdded = new Belief(0, 0)

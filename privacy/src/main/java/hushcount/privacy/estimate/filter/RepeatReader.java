@@ -151,6 +151,14 @@ final class RepeatReader {
                 : traffic.whole(minute).events().mean() - traffic.whole(minute).counted();
     }
 
+    /** The most events that everyone has lost for want of points. The activity explains too little, so it is taken twice over. */
+    double mostRefusedForPoints(int minute) {
+        if (everyone != null) {
+            return everyone.mostRefusedForPoints(minute);
+        }
+        return demand.isKnown(minute) ? 2 * refusedForPoints(minute) : Double.POSITIVE_INFINITY;
+    }
+
     private double refusedForPoints(int minute) {
         return minute == MIDNIGHT ? 0 : traffic.whole(minute).counted() * demand.ratioForPoints(minute);
     }

@@ -24,7 +24,7 @@ import java.util.OptionalDouble;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Versions 4 and 5 of the estimator, which differ only in their intervals: see {@link AlbumListening} and {@link Bursts}.
+ * Versions 4 to 6 of the estimator, which differ only in their intervals: see {@link AlbumListening}, {@link Bursts} and {@link DrySpells}.
  * It cuts a period at the anchors, and scales a key's events in each piece up by its group's
  * ratio of refused to counted events in that piece. So it does not matter when the key was played, or when its listeners came.
  * It assumes that they are capped as often as the group's other listeners at the same time.
@@ -94,6 +94,7 @@ final class SpanEstimator implements Estimator {
                 everyone == null ? null : everyone.repeats);
         doubts = new DoubtReader(
                 calibration.parameters().caps().selfSet(),
+                calibration.versions().withholdsUnmeasuredGroups(),
                 tallies,
                 traffic,
                 demand,
@@ -203,6 +204,7 @@ final class SpanEstimator implements Estimator {
         private final Profile profile;
         private final Doubts open;
         private final Bursts bursts;
+        private final double unseenEvents;
         private final @Nullable NoiseFilter filter;
 
         /** By the number of anchors at which a key was hidden; 0 until it is needed. */
@@ -223,6 +225,11 @@ final class SpanEstimator implements Estimator {
             bursts = calibration.versions().allowsForBursts()
                     ? Bursts.of(pieces, scales, Traffic.eventsOf(traffic.spans(minute)))
                     : Bursts.NONE;
+            // Pacing makes the points last all day.
+            unseenEvents = calibration.versions().allowsForDrySpells()
+                            && !calibration.parameters().capsOf(keyIndex).paced()
+                    ? DrySpells.refusedIn(pieces, bursts, repeats.mostRefusedForPoints(minute))
+                    : 0;
             filter = since == MIDNIGHT && Anchors.through(minute) != MIDNIGHT
                     ? new NoiseFilter(cuts, profile, noise, keyVariance)
                     : null;
@@ -255,7 +262,8 @@ final class SpanEstimator implements Estimator {
                         timing.ratio(), timing.down(), timing.up() + part * profile.riseWithin(hidden + 1));
             }
             Bursts.Doubt burst = bursts.about(events, profile.perEvent((double) (now - before)));
-            return open.around(raw, unfiltered, timing, burst, profile.latestDoubt(), before, now);
+            return open.around(raw, unfiltered, timing, burst, profile.latestDoubt(), before, now)
+                    .withUnseen(unseenEvents);
         }
 
         /** A key is taken to have been played like its group until its first value that is shown. */

@@ -19,12 +19,13 @@ import org.jspecify.annotations.Nullable;
 final class CatalogueFiles {
     private final SealedBackups backups;
     private final Path scratch;
-    private volatile @Nullable StoreAddress hasHadAll;
+    private final BackupReach reach;
     private @Nullable Shelved shelved;
 
     private record Shelved(StoreAddress store, String file, EditionNote note) {}
 
-    CatalogueFiles(SealedBackups backups, Path scratch) {
+    CatalogueFiles(SealedBackups backups, Path scratch, BackupReach reach) {
+        this.reach = reach;
         this.backups = backups;
         this.scratch = scratch;
     }
@@ -39,12 +40,7 @@ final class CatalogueFiles {
         if (catalogue != null) {
             storeCatalogue(round, catalogue);
         }
-        hasHadAll = round.settings().address();
-    }
-
-    /** For any thread. */
-    boolean wereWrittenTo(StoreAddress store) {
-        return store.equals(hasHadAll);
+        reach.noteStored(round, BackupReach.Part.CATALOGUE);
     }
 
     private void storeCatalogue(Round round, String file) throws IOException {

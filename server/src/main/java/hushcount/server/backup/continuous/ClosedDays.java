@@ -16,9 +16,13 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The leader's care of closed days in the store: it uploads and checks them, and gives the {@link Sweeper} its proofs. For one thread. */
 final class ClosedDays {
+    private static final Logger LOG = LoggerFactory.getLogger(ClosedDays.class);
+
     private interface Step {
         void run() throws IOException;
     }
@@ -28,6 +32,7 @@ final class ClosedDays {
 
     private final DayUpload uploads;
     private final Sweeper.Offloading nodes;
+    private final BackupReach reach;
 
     /** The days whose pieces are looked for in every round, until all are there. */
     private final Set<Integer> doubted = new TreeSet<>();
@@ -37,11 +42,13 @@ final class ClosedDays {
 
     private final Set<String> remnants = new HashSet<>();
     private @Nullable Search lastSearch;
+    private @Nullable StoreAddress withoutOldMarkers;
     private int lastDoubtedDay;
     private int minuteOfLastDoubt;
     private volatile List<String> unknownDays = List.of();
 
-    ClosedDays(DayUpload uploads, Sweeper.Offloading nodes) {
+    ClosedDays(DayUpload uploads, Sweeper.Offloading nodes, BackupReach reach) {
+        this.reach = reach;
         this.uploads = uploads;
         this.nodes = nodes;
     }
@@ -61,8 +68,21 @@ final class ClosedDays {
         for (Day day : retainedDays(round.view())) {
             attempt(Minutes.formatDay(day.number()) + " is not uploaded", failures, () -> careFor(day, round, listed));
         }
+        eraseOldMarkers(round, sweeper, listed);
         if (!failures.isEmpty()) {
             throw new IOException(failures.getFirst());
+        }
+    }
+
+    /** A failure is no problem of the backup, since the bucket may keep no versions, and the keys then need no right to them. */
+    private void eraseOldMarkers(Round round, Sweeper sweeper, NavigableSet<Checkpoint> listed) {
+        StoreAddress store = round.settings().address();
+        try {
+            if (!store.equals(withoutOldMarkers) && sweeper.eraseOldMarkers(listed)) {
+                withoutOldMarkers = store;
+            }
+        } catch (IOException e) {
+            LOG.debug("The store's old delete markers stay for now", e);
         }
     }
 
@@ -93,25 +113,34 @@ final class ClosedDays {
         if (day.offloaded() && !mayLeave) {
             nodes.set(round.settings(), day, false);
         }
-        if (!needsReceipt && listed.contains(last) && !doubted.contains(day.number())) {
+        // A folder that is new to this leader may be a copy in which a plan arrived without all its pieces.
+        if (!needsReceipt
+                && listed.contains(last)
+                && reach.hasSeenWhole(round, last)
+                && !doubted.contains(day.number())) {
             return;
         }
         doubted.add(day.number());
         List<Integer> lacking = stored.shardsLackedBy(last, damaged);
         if (!lacking.isEmpty()) {
+            reach.noteIncomplete(round, last);
             nodes.set(round.settings(), day, false);
             uploads.storeClosed(round, day, lacking);
         } else if (needsReceipt || !listed.contains(last)) {
             // No node can open the plan, so it is written afresh in place of being read back.
             uploads.storePlan(round, day, last);
         }
-        if (needsReceipt) {
-            StoredDay.Receipt receipt = stored.readBack(last, damaged::add);
-            Sweeper sweeper = new Sweeper(round);
-            if (mayLeave) {
-                sweeper.offload(receipt, nodes);
+        StoredDay.Receipt receipt = needsReceipt ? stored.readBack(last, damaged::add) : null;
+        try {
+            if (receipt != null) {
+                Sweeper sweeper = new Sweeper(round);
+                if (mayLeave) {
+                    sweeper.offload(receipt, nodes);
+                }
+                sweeper.deleteOutdoneBy(receipt);
             }
-            sweeper.deleteOutdoneBy(receipt);
+        } finally {
+            reach.noteWhole(round, last);
         }
         doubted.remove(day.number());
     }

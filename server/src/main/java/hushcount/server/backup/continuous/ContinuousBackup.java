@@ -17,7 +17,6 @@ import hushcount.server.counter.CounterService;
 import hushcount.server.identity.Genesis;
 import hushcount.server.identity.Token;
 import hushcount.server.peer.Peers;
-import hushcount.server.settings.Settings;
 import hushcount.server.settings.StoreAddress;
 import hushcount.server.settings.StoreSettings;
 import hushcount.server.view.Day;
@@ -30,16 +29,16 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A node's part in keeping the object store up to date. Every node uploads and fetches its counter shards when asked. The one that
- * leads the controller also runs the {@link Chore}s, whose threads start only once the settings name a store. No verdict and no
- * release waits for any of this.
+ * leads the controller also runs the {@link Chore}s, whose threads start only once the settings name a store. No verdict waits for
+ * any of this, and a release only for its mark.
  */
 public final class ContinuousBackup implements StoreNews, AutoCloseable {
     private final Environment env;
@@ -56,12 +55,12 @@ public final class ContinuousBackup implements StoreNews, AutoCloseable {
     private final ControllerFiles controllerFiles;
     private final CatalogueFiles catalogueFiles;
     private final FormerStores formerStores;
+    private final StoreMove move;
+    private final ReleaseMarker marker;
+    private final BackupReach reach = new BackupReach();
     private volatile List<Chore> chores = List.of();
-    private volatile @Nullable Reached reached;
     private volatile @Nullable Rival rival;
     private boolean closed;
-
-    private record Reached(StoreAddress store, int minute) {}
 
     /** The writer that had the folder when this cluster last looked. */
     private record Rival(StoreAddress store, int generation) {}
@@ -86,13 +85,16 @@ public final class ContinuousBackup implements StoreNews, AutoCloseable {
         revocations = new RevocationMarks(genesis);
         uploader = new ShardUploader(env, peers, controller, buckets, counter::store);
         claim = new FolderClaim(genesis.clusterId(), marks);
+        marker = new ReleaseMarker(env::spawn, buckets, claim, marks);
         Offloads offloads = new Offloads(controller);
         openDay = new DayUpload(new ShardHolders(env, peers), backups::sealedPlanOf);
         closedDays = new ClosedDays(
                 new DayUpload(new ShardHolders(env, peers), backups::sealedPlanOf),
-                (store, day, offloaded) -> offloads.set(store, day, offloaded).join());
-        controllerFiles = new ControllerFiles(backups, controller, StoreWriter.draw(env.secureRandom()));
-        catalogueFiles = new CatalogueFiles(backups, scratch);
+                (store, day, offloaded) -> offloads.set(store, day, offloaded).join(),
+                reach);
+        controllerFiles = new ControllerFiles(backups, controller, StoreWriter.draw(env.secureRandom()), reach);
+        catalogueFiles = new CatalogueFiles(backups, scratch, reach);
+        move = new StoreMove(env, buckets);
         formerStores = new FormerStores(env, this::leaveSettingsIn);
         counter.remoteDays().takeFrom(new StoredDays(buckets, offloads));
         GaugeWithCallback.builder()
@@ -113,22 +115,13 @@ public final class ContinuousBackup implements StoreNews, AutoCloseable {
     }
 
     @Override
-    public CompletableFuture<Optional<String>> objectionTo(Settings next) {
-        StoreSettings store = next.store();
-        List<Day> atStake = ledState
-                .get()
-                .map(ControllerState::schedule)
-                .filter(now -> store != null
-                        && now.store() != null
-                        && !now.store().address().equals(store.address()))
-                .stream()
-                .flatMap(now ->
-                        now.days().stream().filter(day -> day.offloaded() && day.number() >= now.firstRetainedDay()))
-                .toList();
-        return store == null || atStake.isEmpty()
-                ? CompletableFuture.completedFuture(Optional.empty())
-                : CompletableFuture.supplyAsync(
-                        () -> StoreMove.objectionTo(buckets.open(store.address()), atStake), env::spawn);
+    public CompletableFuture<OptionalInt> mark(View view) {
+        return marker.mark(view);
+    }
+
+    @Override
+    public void requireDaysIn(StoreAddress next, List<Day> days) {
+        move.requireDaysIn(next, days);
     }
 
     @Override
@@ -141,30 +134,15 @@ public final class ContinuousBackup implements StoreNews, AutoCloseable {
         Optional<Integer> otherWriter = Optional.ofNullable(rival)
                 .filter(seen -> seen.store().equals(store.address()))
                 .map(Rival::generation);
-        // No restore succeeds without the controller's file.
-        Optional<Instant> backedUp = Optional.ofNullable(reached)
-                .filter(newest -> newest.store().equals(store.address())
-                        && controllerFiles.wereWrittenTo(store.address())
-                        && catalogueFiles.wereWrittenTo(store.address()))
-                .map(newest -> Instant.ofEpochMilli(Minutes.startMillis(newest.minute())));
+        Optional<Instant> backedUp = reach.minuteIn(store.address(), view.schedule())
+                .map(minute -> Instant.ofEpochMilli(Minutes.startMillis(minute)));
         Status told = status.withStore(
                 backedUp.orElse(null),
                 otherWriter.filter(_ -> view.schedule().writer() != null).orElse(null));
-        if (otherWriter.isPresent() && canFinalizeUpgrade(view, status)) {
-            return told.withProblem(Status.STORE_AWAITS_UPGRADE);
+        if (view.progress().halted()) {
+            told = told.withProblem(Status.NO_BACKUP_WHILE_HALTED);
         }
         return problem().map(told::withProblem).orElse(told);
-    }
-
-    /** Before that, the cluster must be able to settle, or its remaining nodes could not be upgraded. */
-    private static boolean canFinalizeUpgrade(View view, Status status) {
-        return view.topology().roster().level().admitsRelease4()
-                && status.nodes().stream()
-                                .map(Status.NodeStatus::version)
-                                .filter(Objects::nonNull)
-                                .distinct()
-                                .count()
-                        == 1;
     }
 
     private Optional<String> problem() {
@@ -172,7 +150,7 @@ public final class ContinuousBackup implements StoreNews, AutoCloseable {
         return chores.stream()
                 .flatMap(chore -> chore.failure().stream())
                 .findFirst()
-                .map(failure -> "the object store is not up to date: " + failure)
+                .map(failure -> Status.STORE_IS_BEHIND + failure)
                 .or(() -> unknown.stream()
                         .findFirst()
                         .map(oldest ->
@@ -192,11 +170,11 @@ public final class ContinuousBackup implements StoreNews, AutoCloseable {
         View view = controller.current();
         if (chores.isEmpty() && !closed && view != null && view.schedule().store() != null) {
             chores = List.of(
-                    new Chore(env, "witness", this::nextRound, this::markRelease),
+                    new Chore(env, "witness", this::nextRound, this::tidyMarks),
                     new Chore(env, "settings", this::nextRound, round -> controllerFiles.bringUpToDate(checked(round))),
                     new Chore(env, "catalogue", this::nextRound, round -> catalogueFiles.bringUpToDate(checked(round))),
                     new Chore(env, "open_day", this::nextRound, round -> storeOpenDay(checked(round))),
-                    new Chore(env, "closed_days", this::nextRound, round -> storeClosedDays(checked(round))),
+                    new Chore(env, "closed_days", this::nextRound, round -> closedDays.bringUpToDate(checked(round))),
                     new Chore(env, "revocations", this::nextReadingRound, this::exchangeRevocations));
         }
         if (!closed && view != null) {
@@ -218,7 +196,12 @@ public final class ContinuousBackup implements StoreNews, AutoCloseable {
     }
 
     private Optional<Round> nextRound() {
-        return nextReadingRound().filter(round -> !awaitsName(round.view()));
+        return nextReadingRound().filter(round -> mayWrite(round.view()));
+    }
+
+    /** A halted cluster may be a rehearsal on copies, which still has the name under which the live cluster writes. */
+    private static boolean mayWrite(View view) {
+        return view.schedule().writer() != null && !view.progress().halted();
     }
 
     private Optional<Round> nextReadingRound() {
@@ -236,14 +219,9 @@ public final class ContinuousBackup implements StoreNews, AutoCloseable {
                         buckets.open(store.address())));
     }
 
-    private static boolean awaitsName(View view) {
-        return view.schedule().writer() == null
-                && !view.topology().roster().level().admitsRelease4();
-    }
-
-    private void markRelease(Round round) throws IOException {
+    private void tidyMarks(Round round) throws IOException {
         requireFolder(round);
-        marks.record(round.bucket(), round.view().progress().settledMinute());
+        marks.tidyUp(round.bucket(), round.view());
     }
 
     private void exchangeRevocations(Round round) throws IOException {
@@ -253,7 +231,7 @@ public final class ContinuousBackup implements StoreNews, AutoCloseable {
             }
         }
         Optional<ControllerState> state = ledState.get();
-        if (state.isPresent() && round.view().schedule().writer() != null) {
+        if (state.isPresent() && mayWrite(round.view()) && mayWrite(state.get().view())) {
             requireFolder(round);
             revocations.record(round.bucket(), state.get());
         }
@@ -277,7 +255,6 @@ public final class ContinuousBackup implements StoreNews, AutoCloseable {
         requireFolder(round);
         int marked = marks.newestIn(round.bucket());
         if (round.view().progress().hasForgotten(marked)
-                && !round.view().progress().halted()
                 && controller.freshView().join().progress().hasForgotten(marked)) {
             throw new IOException("it knows of the release of " + Minutes.format(marked) + ", which the cluster lacks");
         }
@@ -295,37 +272,17 @@ public final class ContinuousBackup implements StoreNews, AutoCloseable {
     }
 
     private void storeOpenDay(Round round) throws IOException {
-        Optional<View.Published> newest =
-                newestRelease(round.view()).filter(release -> !release.day().closed());
+        Optional<View.Published> newest = Optional.ofNullable(
+                        round.view().progress().published())
+                .flatMap(release -> round.view().newestOf(Minutes.day(release.minute())))
+                .filter(release -> !release.day().closed());
         if (newest.isPresent()) {
-            StoredDay stored = new StoredDay(round.bucket(), newest.get().day());
-            if (!round.bucket().has(stored.checkpointAt(newest.get().proof()).planName())) {
+            Checkpoint due = new StoredDay(round.bucket(), newest.get().day())
+                    .checkpointAt(newest.get().proof());
+            if (!round.bucket().has(due.planName())) {
                 openDay.storeOpen(round, newest.get().day(), newest.get().proof());
             }
-            noteReached(round, newest.get());
-        }
-    }
-
-    private void storeClosedDays(Round round) throws IOException {
-        closedDays.bringUpToDate(round);
-        newestRelease(round.view())
-                .filter(release -> release.day().closed())
-                .ifPresent(release -> noteReached(round, release));
-    }
-
-    private static Optional<View.Published> newestRelease(View view) {
-        return Optional.ofNullable(view.progress().published())
-                .filter(_ -> !view.progress().halted())
-                .flatMap(release -> view.newestOf(Minutes.day(release.minute())));
-    }
-
-    private synchronized void noteReached(Round round, View.Published release) {
-        Reached before = reached;
-        StoreAddress store = round.settings().address();
-        if (before == null
-                || !before.store().equals(store)
-                || before.minute() < release.proof().minute()) {
-            reached = new Reached(store, release.proof().minute());
+            reach.noteWhole(round, due);
         }
     }
 }

@@ -21,13 +21,14 @@ final class ControllerFiles {
     private final SealedBackups backups;
     private final ControllerLink controller;
     private final StoreWriter thisProcess;
+    private final BackupReach reach;
     private @Nullable Written written;
-    private volatile @Nullable StoreAddress hasHadAll;
 
     private record Written(StoreAddress store, ControllerFile file, JsonNode content) {}
 
     /** @param thisProcess stands in for the cluster's name as a writer while it has none */
-    ControllerFiles(SealedBackups backups, ControllerLink controller, StoreWriter thisProcess) {
+    ControllerFiles(SealedBackups backups, ControllerLink controller, StoreWriter thisProcess, BackupReach reach) {
+        this.reach = reach;
         this.thisProcess = thisProcess;
         this.backups = backups;
         this.controller = controller;
@@ -35,11 +36,9 @@ final class ControllerFiles {
 
     void bringUpToDate(Round round) throws IOException {
         String file = backups.contents().controller();
-        if (file == null) {
-            return;
+        if (file != null) {
+            storeController(round, file);
         }
-        storeController(round, file);
-        hasHadAll = round.settings().address();
     }
 
     /** For a store that the settings no longer name, and for any thread. */
@@ -63,11 +62,6 @@ final class ControllerFiles {
                         .id());
     }
 
-    /** For any thread. */
-    boolean wereWrittenTo(StoreAddress store) {
-        return store.equals(hasHadAll);
-    }
-
     private void storeController(Round round, String usualName) throws IOException {
         View view = controller.freshView().join();
         if (!Objects.equals(view.schedule().writer(), round.view().schedule().writer())) {
@@ -85,6 +79,7 @@ final class ControllerFiles {
             now.file().putInto(round.bucket(), backups.seal(now.file().name(), content));
             written = now;
         }
+        reach.noteStored(round, BackupReach.Part.SETTINGS);
     }
 
     /** A restore goes by the day on which the file was taken, and not by the time. */

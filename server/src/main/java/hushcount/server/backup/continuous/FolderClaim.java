@@ -12,7 +12,6 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Gives a store's folder one writer. The object {@code cluster} keeps other clusters out. But a rehearsed restore has the id and the
@@ -29,12 +28,19 @@ final class FolderClaim {
 
         final int generation;
 
-        TakenException(int generation, @Nullable StoreWriter own) {
+        TakenException(int generation) {
             super(
                     "its folder belongs to an earlier or another run of this cluster, so nothing is backed up. Unless this is a rehearsal, "
-                            + (own == null ? "finalize the upgrade and " : "")
                             + "run `hushcount admin take-over-store`");
             this.generation = generation;
+        }
+    }
+
+    private static final class ForeignException extends IOException {
+        private static final long serialVersionUID = 1;
+
+        ForeignException() {
+            super("its folder holds the backups of another cluster; name another folder in store.url");
         }
     }
 
@@ -55,6 +61,18 @@ final class FolderClaim {
         }
     }
 
+    /** Whether this cluster is the folder's writer, or has just become it. That usually takes one request. */
+    boolean tryToHold(View view, Bucket bucket) throws IOException {
+        try {
+            if (!isHeldBy(view, bucket)) {
+                claim(bucket, view);
+            }
+            return true;
+        } catch (TakenException | ForeignException e) {
+            return false;
+        }
+    }
+
     /** Claims nothing. */
     boolean isHeldBy(View view, Bucket bucket) throws IOException {
         return isOwn(newestClaim(bucket), view);
@@ -68,14 +86,14 @@ final class FolderClaim {
         }
         Optional<String> label = labelOf(bucket);
         if (label.isPresent() ? !label.get().equals(cluster) : mayBeAnotherClusters(bucket)) {
-            throw new IOException("its folder holds the backups of another cluster; name another folder in store.url");
+            throw new ForeignException();
         }
-        // Until the upgrade from 4.0.0 is finalized, a cluster has no name as a writer and goes by the label.
+        // At level 4 a cluster had no name as a writer, and went by the label.
         StoreWriter own = view.schedule().writer();
         int held = holder.map(StoreWriter::generation).orElse(0);
         boolean isFree = holder.isEmpty() && (own == null || !hasHadWriter(bucket) || hasDayCountedBy(view, bucket));
         if (!isFree && (own == null || own.generation() <= held)) {
-            throw new TakenException(held, own);
+            throw new TakenException(held);
         }
         if (label.isEmpty()) {
             writeLabel(bucket);
@@ -83,7 +101,7 @@ final class FolderClaim {
         if (own != null) {
             bucket.put(String.format(Locale.ROOT, "%s%09d.%s", FOLDER, own.generation(), own.id()), new byte[0]);
             if (!isOwn(newestClaim(bucket), view)) {
-                throw new TakenException(own.generation(), own);
+                throw new TakenException(own.generation());
             }
         }
     }

@@ -1,25 +1,37 @@
 package hushcount.server.backup.continuous;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import hushcount.env.Environment;
 import hushcount.server.bucket.Bucket;
 import hushcount.server.control.witness.OutsideWitness;
 import hushcount.server.identity.Genesis;
 import hushcount.server.identity.Token;
 import hushcount.server.settings.StoreAddress;
+import hushcount.server.view.Publication;
+import hushcount.server.view.StoreWriter;
+import hushcount.server.view.View;
 import java.io.IOException;
+import java.io.InputStream;
 import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * The store's record of the newest release: an empty object, named by the minute and a hash of it with the cluster's secret. A mark
- * can halt the cluster, so nobody who merely writes to the bucket may be able to make one.
+ * The store's record of the newest release: an object that is named by the minute and a hash of it with the cluster's secret. A mark
+ * can halt the cluster, so nobody who merely writes to the bucket may be able to make one. Its content says which writer agreed on which counts,
+ * and is empty before 6.0.0.
  */
 public final class ReleaseMarks implements OutsideWitness {
     static final String FOLDER = "witness/";
     private static final Pattern NAME = Pattern.compile(FOLDER + "(\\d{1,9})\\..*");
+
+    private static final int MOST_CONTENT_BYTES = 256;
 
     private final Environment env;
     private final Genesis genesis;
@@ -49,15 +61,59 @@ public final class ReleaseMarks implements OutsideWitness {
         return minutes.isEmpty() ? 0 : minutes.last();
     }
 
-    /** A mark goes only once a later one is there, so a cluster that was put back cannot lower the record. */
-    void record(Bucket bucket, int minute) throws IOException {
-        NavigableSet<Integer> known = minutesIn(bucket);
-        if (minute > 0 && known.ceiling(minute) == null) {
-            bucket.put(nameOf(minute), new byte[0]);
-            for (int earlier : known) {
-                bucket.delete(nameOf(earlier));
-            }
+    /**
+     * The minute of the newest mark, if this same writer made it for a release that the view does not have. The machines were then put
+     * back. A repeat of the agreed release's own mark, as after a change of leader, shows nothing.
+     */
+    OptionalInt forgottenIn(Bucket bucket, View view) throws IOException {
+        int newest = newestIn(bucket);
+        if (newest < view.progress().nextMinute()) {
+            return OptionalInt.empty();
         }
+        try (InputStream mark = bucket.get(nameOf(newest))) {
+            String content = new String(mark.readNBytes(MOST_CONTENT_BYTES), UTF_8);
+            return content.startsWith(writerOf(view))
+                            && !content.equals(contentOf(
+                                    Objects.requireNonNull(view.progress().agreed()), view))
+                    ? OptionalInt.of(newest)
+                    : OptionalInt.empty();
+        }
+    }
+
+    void put(Bucket bucket, Publication release, View view) throws IOException {
+        bucket.put(nameOf(release.minute()), contentOf(release, view).getBytes(UTF_8));
+    }
+
+    /**
+     * Marks the published release if that went without, and deletes the marks before it. A mark goes only once a later one is there, so
+     * a cluster that was put back cannot lower the record.
+     */
+    void tidyUp(Bucket bucket, View view) throws IOException {
+        Publication published = view.progress().published();
+        if (published == null) {
+            return;
+        }
+        NavigableSet<Integer> known = minutesIn(bucket);
+        if (known.ceiling(published.minute()) == null) {
+            put(bucket, published, view);
+        }
+        for (int earlier : known.headSet(published.minute())) {
+            bucket.delete(nameOf(earlier));
+        }
+    }
+
+    private String contentOf(Publication release, View view) {
+        return writerOf(view)
+                + signed(
+                        "counts " + release.minute() + " "
+                                + release.digests().stream().toList(),
+                        genesis);
+    }
+
+    private static String writerOf(View view) {
+        return Optional.ofNullable(view.schedule().writer())
+                        .map(StoreWriter::id)
+                        .orElse("") + " ";
     }
 
     private NavigableSet<Integer> minutesIn(Bucket bucket) throws IOException {

@@ -1,35 +1,83 @@
 package hushcount.server.backup.continuous;
 
+import hushcount.env.Environment;
 import hushcount.formats.Minutes;
+import hushcount.server.admin.Refusal;
 import hushcount.server.bucket.Bucket;
+import hushcount.server.settings.StoreAddress;
 import hushcount.server.view.Day;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
-/** Keeps a cluster from leaving the only copy of its offloaded days behind in another folder. */
+/**
+ * Searches the folder that the cluster is to move to for every piece of the days that the nodes lack. Years of days take longer than an
+ * order can wait, so the search runs by itself, and a repeat of the order takes its finding. For the thread of the controller's leader.
+ */
 final class StoreMove {
-    private StoreMove() {}
+    private static final Duration FINDING_HOLDS_FOR = Duration.ofMinutes(2);
 
-    /** An order cannot wait for years of days to be checked. So each must be listed there, and the first and last with all their pieces. */
-    static Optional<String> objectionTo(Bucket next, List<Day> offloaded) {
+    private record Finding(Optional<String> objection, long nanos) {}
+
+    private record Search(StoreAddress store, List<Day> days, CompletableFuture<Finding> finding) {}
+
+    private final Environment env;
+    private final Bucket.Opener buckets;
+    private @Nullable Search search;
+
+    StoreMove(Environment env, Bucket.Opener buckets) {
+        this.env = env;
+        this.buckets = buckets;
+    }
+
+    /** Throws {@link Refusal}, and does not block. */
+    void requireDaysIn(StoreAddress next, List<Day> days) {
+        if (search == null || (search.finding().isDone() && !answers(search, next, days))) {
+            search = new Search(
+                    next,
+                    days,
+                    CompletableFuture.supplyAsync(
+                            () -> new Finding(objectionTo(buckets.open(next), days), env.nanoTime()), env::spawn));
+        } else if (search.finding().isDone() && answers(search, next, days)) {
+            Optional<String> objection = search.finding().join().objection();
+            if (objection.isEmpty()) {
+                return;
+            }
+            // The operator will mend the copy before trying again.
+            search = null;
+            throw new Refusal(409, objection.get());
+        }
+        throw new Refusal(503, "The new store.url is being searched for the days that the nodes lack. Ask again.");
+    }
+
+    private boolean answers(Search done, StoreAddress next, List<Day> days) {
+        return done.store().equals(next)
+                && done.days().containsAll(days)
+                && !done.finding().isCompletedExceptionally()
+                && env.nanoTime() - done.finding().join().nanos() < FINDING_HOLDS_FOR.toNanos();
+    }
+
+    static Optional<String> objectionTo(Bucket next, List<Day> days) {
         try {
             Set<Checkpoint> listed = Checkpoint.listIn(next);
-            for (Day day : offloaded) {
+            for (Day day : days) {
                 StoredDay stored = new StoredDay(next, day);
                 Checkpoint last = stored.lastCheckpoint();
-                boolean isSample = day.equals(offloaded.getFirst()) || day.equals(offloaded.getLast());
                 if (!listed.contains(last)
-                        || (isSample && !stored.shardsLackedBy(last, Set.of()).isEmpty())) {
+                        || !stored.shardsLackedBy(last, Set.of()).isEmpty()) {
                     return Optional.of(
                             "The new store.url lacks " + Minutes.formatDay(day.number())
-                                    + ", which has left the nodes. Copy the objects there first. Or take store.local_days out, and wait until `hushcount status` shows no problem.");
+                                    + ", or a part of it, and so do the nodes. Copy the objects there first. Or take store.local_days out, and wait until"
+                                    + " `hushcount status` shows no problem. If the former store is gone, restore a backup or run `hushcount admin give-up-days`.");
                 }
             }
             return Optional.empty();
         } catch (IOException e) {
-            return Optional.of("Some days have left the nodes, and the new store.url cannot be searched for them: "
+            return Optional.of("The nodes lack some days, and the new store.url cannot be searched for them: "
                     + e.getMessage() + ".");
         }
     }

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -29,6 +30,9 @@ import java.util.stream.Stream;
  */
 final class Sweeper {
     private static final int FOR_EVER = 0;
+
+    /** Each takes three requests, and the closed days wait meanwhile. */
+    private static final int MOST_ERASED_AT_ONCE = 100;
 
     /** Orders that the nodes drop their copies of a day, or keep them again. It does nothing if the day or the store has changed. */
     interface Offloading {
@@ -61,6 +65,20 @@ final class Sweeper {
             bucket.delete(earlier.indexName());
             bucket.delete(earlier.planName());
         }
+    }
+
+    /**
+     * Erases some of the markers that earlier releases have left in a bucket with versioning: three for each minute. What somebody else
+     * has deleted can still be brought back, unless a later checkpoint outdoes it. Returns whether none is left.
+     */
+    boolean eraseOldMarkers(NavigableSet<Checkpoint> listed) throws IOException {
+        Predicate<String> isOutdone =
+                name -> Checkpoint.among(List.of(name.replaceFirst("\\.index$", ".plan"))).stream()
+                        .anyMatch(deleted -> !deleted.closed()
+                                && listed.tailSet(deleted, false).stream()
+                                        .anyMatch(later -> later.dayName().equals(deleted.dayName())));
+        int marks = bucket.eraseDeleted(ReleaseMarks.FOLDER, _ -> true, MOST_ERASED_AT_ONCE);
+        return marks + bucket.eraseDeleted(Checkpoint.FOLDER, isOutdone, MOST_ERASED_AT_ONCE) == 0;
     }
 
     /** Notes the retention of the days that the cluster has. That makes a restored day its own. */

@@ -35,6 +35,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -58,6 +59,7 @@ public final class ControllerLink implements ClusterView, ControllerClient, Auto
     private final Worker keeper;
     private final Worker adopter;
     private final ExecutorService witnessWriter;
+    private final AtomicLong fencedVersion = new AtomicLong();
 
     private volatile @Nullable Reporter reporter;
     private volatile @Nullable StartCheck startCheck;
@@ -84,11 +86,20 @@ public final class ControllerLink implements ClusterView, ControllerClient, Auto
                 PeerMethod.WITNESS,
                 request -> CompletableFuture.supplyAsync(
                         () -> Json.write(witness.record(Json.read(request, Witness.Request.class))), witnessWriter));
+        peers.register(PeerMethod.FENCE, request -> {
+            fencedVersion.accumulateAndGet(Json.read(request, Long.class), Math::max);
+            reportSoon();
+            return CompletableFuture.completedFuture(Protocol.NOTHING);
+        });
     }
 
     public void start(Supplier<NodeReport> reports) {
-        Reporter reporting =
-                new Reporter(env, rosters, heads, leader, new Reporter.Sources(reports, views::current, witness));
+        Reporter reporting = new Reporter(
+                env,
+                rosters,
+                heads,
+                leader,
+                new Reporter.Sources(reports, views::current, witness, this::fencedVersion));
         reporter = reporting;
         head.start();
         reporting.start();
@@ -116,6 +127,11 @@ public final class ControllerLink implements ClusterView, ControllerClient, Auto
     @Override
     public Duration age() {
         return views.age();
+    }
+
+    @Override
+    public long fencedVersion() {
+        return fencedVersion.get();
     }
 
     @Override
@@ -163,6 +179,16 @@ public final class ControllerLink implements ClusterView, ControllerClient, Auto
                             .outcomeOf(order(PeerMethod.ADMIN, order)));
         }
         return order(PeerMethod.ADMIN, order);
+    }
+
+    @Override
+    public CompletableFuture<JsonNode> challenge() {
+        return order(PeerMethod.CHALLENGE, "");
+    }
+
+    @Override
+    public CompletableFuture<Duration> standIn(String proof) {
+        return order(PeerMethod.STAND_IN, proof).thenApply(left -> Json.MAPPER.treeToValue(left, Duration.class));
     }
 
     public CompletableFuture<JsonNode> restore(Protocol.Restoration restoration) {

@@ -49,9 +49,7 @@ public final class ForgottenNodes {
     }
 
     public Trouble addTo(Trouble trouble, Roster roster) {
-        return roster.level().admitsRelease4()
-                ? trouble
-                : new Trouble(trouble.kind(), trouble.nodes(), trouble.survivors(), missingFrom(roster));
+        return new Trouble(trouble.kind(), trouble.nodes(), trouble.survivors(), missingFrom(roster));
     }
 
     private List<NodeAddress> missingFrom(Roster roster) {

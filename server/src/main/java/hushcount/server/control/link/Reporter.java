@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +26,11 @@ final class Reporter implements AutoCloseable {
     private static final Duration HEDGE = Duration.ofMillis(250);
 
     /** What a heartbeat is made of. */
-    record Sources(Supplier<NodeReport> reports, Supplier<@Nullable View> views, Witness witness) {}
+    record Sources(
+            Supplier<NodeReport> reports,
+            Supplier<@Nullable View> views,
+            Witness witness,
+            LongSupplier fencedVersion) {}
 
     private final Environment env;
     private final RosterKeeper rosters;
@@ -66,8 +71,10 @@ final class Reporter implements AutoCloseable {
         // Read first, so that the report is made under this view or a newer one.
         View seen = sources.views().get();
         NodeReport report = sources.reports().get();
-        byte[] heartbeat = Json.write(
-                new Heartbeat(report, sources.witness().minute(), seen == null ? 0 : seen.version(), run, ++serial));
+        long version = seen == null ? 0 : seen.version();
+        boolean fenced = seen != null && version <= sources.fencedVersion().getAsLong();
+        byte[] heartbeat =
+                Json.write(new Heartbeat(report, sources.witness().minute(), version, run, ++serial, fenced));
         CompletableFuture<?> sent = heads.inUse()
                 ? heads.call(
                         PeerMethod.CELL_REPORT,

@@ -64,9 +64,9 @@ public record SharedCatalogue(SharedFiles files, ControllerLink controller, Disk
         Path path = files.draft();
         try {
             View before = controller.freshView().join();
-            boolean expectsNoEditions = restoredFrom == null
-                    && !before.topology().roster().level().admitsRelease4()
-                    && before.schedule().frozenCatalogues().isEmpty();
+            boolean expectsNoEditions =
+                    restoredFrom == null && before.schedule().frozenCatalogues().isEmpty();
+
             draft.writeTo(path);
             requireRoom(Files.size(path));
             String id = files.add(path);

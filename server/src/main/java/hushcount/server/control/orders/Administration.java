@@ -25,6 +25,7 @@ import hushcount.server.identity.Token;
 import hushcount.server.peer.AddressBook;
 import hushcount.server.settings.Settings;
 import hushcount.server.tls.OwnersProof;
+import hushcount.server.view.Incident;
 import hushcount.server.view.LedgerShard;
 import hushcount.server.view.LostDays;
 import hushcount.server.view.Placement;
@@ -87,16 +88,19 @@ public record Administration(
                 new Maintenance(state, nodeReports).begin(nodes, length, nowMillis);
             case AdminRequest.EndMaintenance(List<String> nodes) -> new Maintenance(state, nodeReports).end(nodes);
             case AdminRequest.ShowMaintenance() -> unchanged(new Maintenance(state, nodeReports).describe());
+            case AdminRequest.AddIncident(Incident incident) -> new Incidents(state).add(incident);
+            case AdminRequest.RemoveIncident(Incident incident) -> new Incidents(state).remove(incident);
+            case AdminRequest.ListIncidents() -> new Incidents(state).list();
             case AdminRequest.ShowTrouble() -> unchanged(new Triage(state, nodeReports, overdue).examine());
             case AdminRequest.GiveUp(String node) -> giveUp(node);
             case AdminRequest.GiveUpDays() -> giveUpDays();
-            case AdminRequest.DeclareLost(int shard, String survivor) -> declareLost(shard, survivor);
+            case AdminRequest.DeclareLost order -> declareLost(order);
             case AdminRequest.DeclareMoved() -> declareMoved();
             case AdminRequest.SkipStoreCheck() -> new StoreOrders(state, nodeReports).skipCheck();
             case AdminRequest.TakeOverStore(int from) -> new StoreOrders(state, nodeReports).takeOver(from);
             case AdminRequest.Claim _ -> claim();
             case AdminRequest.Begin() -> begin();
-            case AdminRequest.AbandonDay(LocalDate day) -> abandon(day);
+            case AdminRequest.AbandonDay order -> abandon(order);
             case AdminRequest.CreateToken(Token token) -> createToken(token);
             case AdminRequest.RevokeToken(String name) -> revokeToken(name);
             case AdminRequest.ApplyConfig(Settings settings) -> applyConfig(settings);
@@ -155,9 +159,6 @@ public record Administration(
 
     public Decision restore(Protocol.ControllerRestoration order) {
         ControllerBackup backup = order.backup();
-        if (!backup.revoked().isEmpty() && new Upgrade(state, nodeReports).hasOlderRelease()) {
-            throw new Refusal(409, "Some nodes run an older release than wrote this backup. Upgrade them first.");
-        }
         ControllerState next = backup.restoreInto(state, nowMillis, order.keepOwnToken() ? order.caller() : null);
         if (isOwnerWithoutToken(order.caller().name())) {
             // The backup may lack the owner's token, so the key must go on standing in for it.
@@ -294,14 +295,16 @@ public record Administration(
         }
         Map<String, Boolean> answer = Map.of("given_up", true);
         ControllerState next = new GivenUpShards(state, nodeReports).accept(_ -> true);
-        next = new PriceCopies(next, nodeReports).giveUpLost();
+        next = CutOffEnds.giveUp(new PriceCopies(next, nodeReports).giveUpLost());
         if (!next.schedule().lost().equals(LostDays.NONE)) {
             next = next.with(next.schedule().withLostDaysGivenUp());
         }
         return next.equals(state) ? unchanged(answer) : new Decision(next, "give-up-days", answer);
     }
 
-    private Decision declareLost(int id, String survivor) {
+    private Decision declareLost(AdminRequest.DeclareLost order) {
+        int id = order.shard();
+        String survivor = order.survivor();
         Topology old = state.topology();
         LedgerShard shard = old.ledger(id).orElseThrow(() -> new Refusal(404, "There is no ledger shard " + id + "."));
         Map<String, Object> answer = Map.of("shard", id, "survivor", survivor);
@@ -332,7 +335,7 @@ public record Administration(
             throw new Refusal(
                     409, first + " is still checking its copy of ledger " + id + ". Wait for it, or stop it first.");
         }
-        requireLeasesOut(List.of(shard));
+        new WriteOff(state, nodeReports).requireNeedFor(order, shard);
         LedgerShard rescued = new LedgerShard(
                 id,
                 shard.range(),
@@ -353,18 +356,6 @@ public record Administration(
 
     private boolean wasOrdered(String action) {
         return state.audit().stream().anyMatch(entry -> entry.action().equals(action));
-    }
-
-    /** Nodes that are cut off, and not dead, must have stopped acknowledging before their copies are written off. */
-    private void requireLeasesOut(List<LedgerShard> shards) {
-        for (LedgerShard shard : shards) {
-            if (nodeReports.mayAcknowledgeUnheard(shard)) {
-                throw new Refusal(
-                        503,
-                        "The silent nodes of ledger " + shard.id()
-                                + " may still be acknowledging events, for under a minute. Ask again.");
-            }
-        }
     }
 
     /** {@code Founding} has checked the proof. */
@@ -389,7 +380,8 @@ public record Administration(
                 Map.of("halted", moved.halted()));
     }
 
-    private Decision abandon(LocalDate named) {
+    private Decision abandon(AdminRequest.AbandonDay order) {
+        LocalDate named = order.day();
         int today = Minutes.day(Minutes.of(nowMillis));
         boolean isOver = named.toEpochDay() < today;
         boolean sparesToday =
@@ -424,7 +416,9 @@ public record Administration(
                     503, "The counters are still saving the last release, which needs the old ledgers. Ask again.");
         }
         requireNoWayToSaveLastRelease();
-        requireLeasesOut(state.topology().ledgers());
+        WriteOff writeOff = new WriteOff(state, nodeReports);
+        writeOff.requireNeedFor(order);
+        state.topology().ledgers().forEach(writeOff::requireLeasesOut);
         ControllerState saved = Savepoints.fallBack(state, nodeReports);
         Publication kept = saved.progress().published();
         if (kept == null || kept.equals(state.progress().published())) {
@@ -512,8 +506,7 @@ public record Administration(
     private Decision applyConfig(Settings given) {
         Settings settings;
         try {
-            // A newer release's command names its own rules, which the nodes that may yet go back could not read.
-            settings = given.atMost(state.topology().roster().level().rules());
+            settings = state.topology().roster().level().admitted(given);
             settings.checkFor(state.progress().testClockMillis() != 0);
         } catch (IllegalArgumentException e) {
             throw new Refusal(400, String.valueOf(e.getMessage()));

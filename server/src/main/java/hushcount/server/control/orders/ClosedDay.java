@@ -59,8 +59,15 @@ public record ClosedDay(Day day, int firstMinute) {
         if (known.isPresent() && !isStartOf(known.get(), day)) {
             throw new Refusal(409, "The cluster has other releases of " + name + " than this backup, and they stand.");
         }
+        // A backup that has only part of a cut-off end leaves the rest in doubt.
+        Day restored = old.day(day.number())
+                .filter(listed -> listed.plan().asFrozen().equals(day.plan().asFrozen()))
+                .map(Day::cutOff)
+                .filter(end -> end.minute() > closing().minute())
+                .map(day::withCutOff)
+                .orElse(day);
         List<Day> days = Stream.concat(
-                        old.days().stream().filter(other -> other.number() != day.number()), Stream.of(day))
+                        old.days().stream().filter(other -> other.number() != day.number()), Stream.of(restored))
                 .sorted(Comparator.comparingInt(Day::number))
                 .toList();
         // Emptied disks do not know when they began.

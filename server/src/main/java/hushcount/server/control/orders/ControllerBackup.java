@@ -18,6 +18,7 @@ import hushcount.server.identity.Token;
 import hushcount.server.peer.AddressBook;
 import hushcount.server.settings.Settings;
 import hushcount.server.view.Day;
+import hushcount.server.view.Incident;
 import hushcount.server.view.LostDays;
 import hushcount.server.view.Progress;
 import hushcount.server.view.Roster;
@@ -43,7 +44,8 @@ import org.jspecify.annotations.Nullable;
  * @param secretHashes by day, to tell whether a day's plan is still the same
  * @param joinSecretsFrom earlier join secrets are retired; null if none is
  * @param revoked as in {@link ControllerState}
- * @param formerRetention null below level 5, where it is unknown
+ * @param formerRetention null in backups from before 5.0.0, where it is unknown
+ * @param incidents none below level 6
  */
 public record ControllerBackup(
         Instant taken,
@@ -61,12 +63,14 @@ public record ControllerBackup(
         Map<Integer, String> secretHashes,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Instant joinSecretsFrom,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> revoked,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable FormerRetention formerRetention) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable FormerRetention formerRetention,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Incident> incidents) {
     /** Releases before 5.0.0 forgot a revocation after so many more. */
     private static final int ONCE_KEPT_REVOCATIONS = 5000;
 
     public ControllerBackup {
         revoked = Objects.requireNonNullElse(revoked, List.of());
+        incidents = Objects.requireNonNullElse(incidents, List.of());
         nodes = Objects.requireNonNullElse(nodes, List.of());
         leavingNodes = Objects.requireNonNullElse(leavingNodes, List.of());
     }
@@ -99,9 +103,8 @@ public record ControllerBackup(
                 state.schedule().days().stream().collect(Collectors.toMap(Day::number, ControllerBackup::secretHash)),
                 state.topology().roster().certifiedFrom().get(AddressBook.JOIN_SECRETS),
                 List.copyOf(revoking.revoked()),
-                state.topology().roster().level().admitsRelease4()
-                        ? null
-                        : Retention.former(state).orElse(FormerRetention.NONE));
+                Retention.former(state).orElse(FormerRetention.NONE),
+                state.schedule().incidents());
     }
 
     /**
@@ -127,6 +130,7 @@ public record ControllerBackup(
                 .map(next::with)
                 .orElse(next);
         next = ExpiryGuard.afterRestoring(taken, withJoinSecretsRetired(withEarlierDaysInDoubt(next)), nowMillis);
+        next = new Incidents(next).restore(incidents);
         Progress claimed = state.progress().without(Progress.Hold.UNCLAIMED);
         boolean settingsReturn = !policy.settings().equals(state.policy().settings());
         boolean ranToday = state.progress().holds(Progress.Hold.UNBEGUN)
@@ -197,12 +201,11 @@ public record ControllerBackup(
         if (!settingsChanged.isAfter(old.settingsChanged())) {
             return merged;
         }
-        Policy newer = merged.with(restored, settingsChanged);
+        Policy newer = merged.with(
+                restored.withLateness(state.topology().roster().level().admitted(restored.lateness())),
+                settingsChanged);
         FormerRetention former = Objects.requireNonNullElse(formerRetention, Retention.unknownBefore(settingsChanged));
-        return former.equals(FormerRetention.NONE)
-                        || state.topology().roster().level().admitsRelease4()
-                ? newer
-                : newer.with(former);
+        return former.equals(FormerRetention.NONE) ? newer : newer.with(former);
     }
 
     /**

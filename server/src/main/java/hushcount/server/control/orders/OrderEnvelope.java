@@ -42,7 +42,7 @@ public record OrderEnvelope(Object order, @Nullable Ticket ticket, Optional<Stri
 
     public Ruling open(Administration admin, Function<Administration, Decision> decider) {
         ControllerState state = admin.state();
-        if (subject.isEmpty() || state.topology().roster().level().admitsRelease4()) {
+        if (subject.isEmpty()) {
             return Ruling.of(admin, decider);
         }
         String id = hash(order);

@@ -3,12 +3,15 @@ package hushcount.server.control.orders;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import hushcount.formats.Json;
 import hushcount.server.admin.AdminRequest;
+import hushcount.server.admin.Refusal;
 import hushcount.server.admin.Ticket;
 import hushcount.server.identity.Token;
 import hushcount.server.peer.PeerMethod;
 import java.time.Instant;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -36,7 +39,7 @@ public final class Protocol {
     /**
      * See {@link hushcount.server.catalogue.CatalogueStore#store}. Only a node that has shared the file may ask.
      *
-     * @param expectsNoEditions no plan named a catalogue when the file was begun, so it may have kept none; false at level 4
+     * @param expectsNoEditions no plan named a catalogue when the file was begun, so it may have kept none
      */
     public record NewCatalogue(
             String operator,
@@ -57,7 +60,20 @@ public final class Protocol {
      *
      * @param status an HTTP status; unless it is 200, the body is the text of the refusal
      */
-    public record Outcome(int status, JsonNode body) {}
+    public record Outcome(int status, JsonNode body) {
+        static Outcome of(Refusal refusal) {
+            return new Outcome(refusal.status(), Json.MAPPER.valueToTree(refusal.getMessage()));
+        }
+
+        /** The answer to a question, which may throw {@link Refusal}. */
+        public static Outcome of(Supplier<Object> question) {
+            try {
+                return new Outcome(200, Json.MAPPER.valueToTree(question.get()));
+            } catch (Refusal refusal) {
+                return of(refusal);
+            }
+        }
+    }
 
     private Protocol() {}
 }

@@ -28,6 +28,6 @@ public record Ruling(ControllerState next, @Nullable String action, Outcome outc
     }
 
     static Ruling refused(ControllerState state, Refusal refusal) {
-        return new Ruling(state, null, new Outcome(refusal.status(), Json.MAPPER.valueToTree(refusal.getMessage())));
+        return new Ruling(state, null, Outcome.of(refusal));
     }
 }

@@ -1,7 +1,6 @@
 package hushcount.server.control.orders;
 
 import hushcount.formats.Minutes;
-import hushcount.server.admin.DayRuns;
 import hushcount.server.admin.NodeReport;
 import hushcount.server.admin.Refusal;
 import hushcount.server.control.orders.Administration.Decision;
@@ -9,6 +8,8 @@ import hushcount.server.control.release.CutOffEnds;
 import hushcount.server.control.reports.NodeReports;
 import hushcount.server.control.state.ControllerState;
 import hushcount.server.settings.Settings;
+import hushcount.server.settings.StoreAddress;
+import hushcount.server.settings.StoreSettings;
 import hushcount.server.view.Day;
 import hushcount.server.view.LostDays;
 import hushcount.server.view.Schedule;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -33,16 +35,9 @@ public record StoreOrders(ControllerState state, NodeReports nodeReports) {
         return old.store() == null
                         || old.writer() != null
                         || state.progress().halted()
-                        || state.topology().roster().level().admitsRelease4()
+                        || state.topology().roster().level().predatesRelease5()
                 ? Optional.empty()
                 : Optional.of(state.with(old.withWriter(StoreWriter.draw(random.get()))));
-    }
-
-    /** For the step that finalizes an upgrade. The cluster has been writing by the folder's label, so it needs no takeover. */
-    public ControllerState keepFolder(Supplier<? extends RandomGenerator> random) {
-        return nameWriter(random)
-                .map(named -> new StoreOrders(named, nodeReports).takeOver(0).next())
-                .orElse(state);
     }
 
     Decision takeOver(int from) {
@@ -51,9 +46,7 @@ public record StoreOrders(ControllerState state, NodeReports nodeReports) {
             throw new Refusal(400, "from must be the other_store_writer of the status.");
         }
         if (own == null || state.schedule().store() == null || state.progress().halted()) {
-            throw new Refusal(
-                    409,
-                    "Only a cluster that has a store, is not halted and has finalized its upgrade can take a folder over.");
+            throw new Refusal(409, "Only a cluster that has a store and is not halted can take a folder over.");
         }
         return new Decision(
                 own.generation() > from ? state : state.with(state.schedule().withWriter(own.withGeneration(from + 1))),
@@ -134,34 +127,69 @@ public record StoreOrders(ControllerState state, NodeReports nodeReports) {
 
     /** The store may go only once the nodes have reported a copy of every day. */
     void requireNoDayIsLeftBehind(Settings next) {
-        Schedule schedule = state.schedule();
-        List<Day> closed = schedule.days().stream()
-                .filter(day -> day.state().isArchived() && day.number() >= schedule.firstRetainedDay())
-                .toList();
-        if (next.store() != null || schedule.store() == null || closed.isEmpty()) {
+        if (next.store() != null || state.schedule().store() == null) {
             return;
         }
-        if (closed.stream().anyMatch(Day::offloaded)) {
+        if (archivedDays().stream().anyMatch(Day::offloaded)) {
             throw new Refusal(
                     409,
                     "Only the object store has the older days. Take store.local_days out first, and wait until `hushcount status` shows no problem.");
         }
-        nodeReports.watchMoves(state.view());
-        IntStream.range(0, state.topology().counters().size()).forEach(this::requireWholeCopy);
+        List<Day> lacked = daysThatTheNodesLack();
+        if (!lacked.isEmpty()) {
+            throw new Refusal(
+                    409,
+                    "Only the object store may have all of "
+                            + Minutes.formatDay(lacked.getFirst().number())
+                            + ". Wait until `hushcount status` shows no problem. If the store is gone, restore a backup or run `hushcount admin give-up-days`.");
+        }
     }
 
-    private void requireWholeCopy(int shard) {
+    /** Another store may take its place only with every day that the nodes lack, also one that is on its way back to them. */
+    public void requireMoveKeepsEveryDay(Settings next, BiConsumer<StoreAddress, List<Day>> requireDaysIn) {
+        StoreSettings from = state.schedule().store();
+        StoreSettings to = next.store();
+        if (from != null && to != null && !from.address().equals(to.address())) {
+            List<Day> lacked = daysThatTheNodesLack();
+            if (!lacked.isEmpty()) {
+                requireDaysIn.accept(to.address(), lacked);
+            }
+        }
+    }
+
+    /** Those of which the store may have the last copy of some counter shard. */
+    private List<Day> daysThatTheNodesLack() {
+        List<Day> archived = archivedDays();
+        if (archived.isEmpty()) {
+            return archived;
+        }
+        nodeReports.watchMoves(state.view());
+        List<List<NodeReport.CounterCopy>> shards = IntStream.range(
+                        0, state.topology().counters().size())
+                .mapToObj(this::informedCopiesOf)
+                .toList();
+        return archived.stream()
+                .filter(day -> day.offloaded()
+                        || shards.stream()
+                                .anyMatch(copies -> copies.stream()
+                                        .allMatch(copy -> copy.lackedDays().contains(day.number()))))
+                .toList();
+    }
+
+    private List<Day> archivedDays() {
+        return state.schedule().days().stream()
+                .filter(day -> day.state().isArchived()
+                        && day.number() >= state.schedule().firstRetainedDay())
+                .toList();
+    }
+
+    private List<NodeReport.CounterCopy> informedCopiesOf(int shard) {
         List<NodeReport.CounterCopy> copies = holdersOf(shard)
                 .flatMap(node -> nodeReports.informedCounter(node, shard).stream())
                 .toList();
         if (copies.isEmpty()) {
             throw new Refusal(503, "No node of counter " + shard + " has said yet which days it has. Ask again.");
         }
-        if (copies.stream().noneMatch(copy -> copy.lackedDays().equals(DayRuns.NONE))) {
-            throw new Refusal(
-                    409,
-                    "Only the object store may have some days of counter " + shard
-                            + ". Wait until `hushcount status` shows no problem. If the store is gone, restore a backup or run `hushcount admin give-up-days`.");
-        }
+        return copies;
     }
 }

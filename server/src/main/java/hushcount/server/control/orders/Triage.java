@@ -43,10 +43,6 @@ record Triage(ControllerState state, NodeReports nodeReports, boolean overdue) {
     }
 
     private Kind kindOfSpoiledDay(Progress progress) {
-        // The command of 4.0.0 knows no other.
-        if (state.topology().roster().level().admitsRelease4()) {
-            return Kind.DAY_SPOILED;
-        }
         if (progress.rolledBack() || progress.copied()) {
             return Kind.ROLLED_BACK;
         }
@@ -100,10 +96,10 @@ record Triage(ControllerState state, NodeReports nodeReports, boolean overdue) {
                 .filter(node -> nodeReports.isSilent(node) && !state.isGivenUp(node))
                 .filter(node -> mayBeAnywhere || lacking.stream().anyMatch(shard -> shard.heldBy(node)))
                 .toList();
-        boolean inDoubt = state.schedule().lost().newestInDoubt(state.view()).isPresent();
+        boolean inDoubt = state.view().newestDayInDoubt().isPresent();
         List<String> silent = lacksPrices
                 ? prices.unheardNodes().stream().filter(nodeReports::isSilent).toList()
-                : silentOf(lacking.stream());
+                : silentOf(state.schedule().cutOffEnds().isEmpty() ? lacking.stream() : topology.counters().stream());
         return about(Kind.DRAIN_WAITS, awaited)
                 .orElseGet(() -> inDoubt || lacksPrices || !lacking.isEmpty()
                         ? new Trouble(Kind.LOST_RELEASES, silent, Map.of())

@@ -10,6 +10,7 @@ import hushcount.server.control.state.ControllerState;
 import hushcount.server.identity.NodeAddress;
 import hushcount.server.view.Level;
 import hushcount.server.view.Roster;
+import hushcount.wire.Program;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -53,22 +54,17 @@ public record Upgrade(ControllerState state, NodeReports nodeReports) {
     /** A node that is gone is not waited for: the others have marked their folders, and so refuse it if it returns with the old release. */
     public Optional<ControllerState> finish() {
         Level level = roster().level();
-        boolean due = level.ordered() > level.current()
+        // This release marks a folder with its oldest level as it starts, so that level needs no order.
+        int ordered = Math.max(level.ordered(), Program.LEVELS.oldest());
+        boolean due = ordered > level.current()
                 && roster().nodes().stream()
                         .allMatch(node -> releaseOf(node.id())
-                                .map(release -> release.folderLevel() >= level.ordered())
+                                .map(release -> release.folderLevel() >= ordered)
                                 .orElseGet(() -> nodeReports.gone(node.id())));
         // At the new level, the view may show more of the settings.
         return due
-                ? Optional.of(
-                        state.withNext(roster().with(Level.at(level.ordered()))).with(state.policy()))
+                ? Optional.of(state.withNext(roster().with(Level.at(ordered))).with(state.policy()))
                 : Optional.empty();
-    }
-
-    boolean hasOlderRelease() {
-        return roster().nodes().stream()
-                .flatMap(node -> releaseOf(node.id()).stream())
-                .anyMatch(release -> Level.at(release.newestLevel()).admitsRelease4());
     }
 
     UpgradeStatus describe() {

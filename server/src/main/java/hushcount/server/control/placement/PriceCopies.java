@@ -76,14 +76,11 @@ public record PriceCopies(ControllerState state, NodeReports nodeReports) {
     }
 
     private Stream<Integer> pricedDays() {
-        return state.topology().roster().level().admitsRelease4()
-                ? Stream.empty()
-                : state.schedule().days().stream()
-                        .filter(day -> day.plan().calibration().prices() != null
-                                && day.state().isArchived()
-                                && !day.pricesGivenUp())
-                        .map(Day::number)
-                        .filter(day -> day >= state.schedule().firstRetainedDay());
+        return state.schedule().days().stream()
+                .filter(day ->
+                        day.plan().calibration().prices() != null && day.state().isArchived() && !day.pricesGivenUp())
+                .map(Day::number)
+                .filter(day -> day >= state.schedule().firstRetainedDay());
     }
 
     private static long copiesOf(int day, List<PriceCheck> checks) {

@@ -4,9 +4,7 @@ import hushcount.env.Environment;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Activity;
 import hushcount.privacy.Caps;
-import hushcount.privacy.KeySpec;
 import hushcount.privacy.Parameters;
-import hushcount.privacy.RollupCaps;
 import hushcount.privacy.adaptive.CapChooser;
 import hushcount.privacy.adaptive.CapChooser.Yesterday;
 import hushcount.server.control.release.Calendar;
@@ -18,7 +16,6 @@ import hushcount.server.store.MemoryShares;
 import hushcount.server.view.Day;
 import hushcount.server.view.Roster;
 import hushcount.server.view.View;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -78,23 +75,7 @@ public final class CapPlanner {
             yesterday = new Yesterday(capsOf(day), day.plan().calibration().rises(), activity, whole);
         }
         patience.noteUnplanned(Calendar.firstUnfrozenDay(state), nowMillis);
-        Parameters chosen = CapChooser.choose(settings, yesterday, memory(state));
-        return Optional.of(state.topology().roster().level().admitsRelease4() ? readableByRelease4(chosen) : chosen);
-    }
-
-    /** 4.0.0 refuses a rollup that inherits a larger {@code per_key} than its rule allows, so such a rollup's is spelled out. */
-    private static Parameters readableByRelease4(Parameters day) {
-        int largest = day.risen(day.caps().largestRise()).caps().perKey();
-        List<KeySpec> rollups = new ArrayList<>();
-        for (KeySpec rollup : day.rollups()) {
-            RollupCaps given = rollup.caps();
-            RollupCaps spelledOut = given.repeats() != null && largest > Caps.maxPerKey(given.repeats())
-                    ? new RollupCaps(
-                            given.points(), day.capsOf(rollups.size() + 1).perKey(), given.repeats())
-                    : given;
-            rollups.add(new KeySpec(rollup.fields(), rollup.share(), spelledOut, rollup.rule()));
-        }
-        return day.tryRollups(rollups).orElseThrow();
+        return Optional.of(CapChooser.choose(settings, yesterday, memory(state)));
     }
 
     /** Null until the counters have answered. */

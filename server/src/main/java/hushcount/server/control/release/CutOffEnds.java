@@ -3,6 +3,7 @@ package hushcount.server.control.release;
 import hushcount.formats.Minutes;
 import hushcount.server.control.state.ControllerState;
 import hushcount.server.view.Day;
+import hushcount.server.view.Progress;
 import hushcount.server.view.Publication;
 import hushcount.server.view.Schedule;
 import hushcount.server.view.Topology;
@@ -44,9 +45,7 @@ public final class CutOffEnds {
                         .map(was -> day.withCutOff(was.proof()))
                         .orElse(day))
                 .toList();
-        return days.equals(old.days()) || after.topology().roster().level().admitsRelease4()
-                ? after
-                : after.with(old.withDays(old.firstMinute(), days));
+        return days.equals(old.days()) ? after : after.with(old.withDays(old.firstMinute(), days));
     }
 
     /** Never blocks. */
@@ -66,9 +65,20 @@ public final class CutOffEnds {
         if (last == null || !last.isWhole().join() || !ends.contains(last.end())) {
             return Optional.empty();
         }
+        Publication end = last.end();
+        Progress progress = state.progress();
+        boolean isNewest = progress.published() == null || progress.published().minute() < end.minute();
         return state.schedule()
-                .day(Minutes.day(last.end().minute()))
-                .map(day -> state.with(state.schedule().with(day.closedWith(last.end()))));
+                .day(Minutes.day(end.minute()))
+                .map(day -> state.with(state.schedule().with(day.closedWith(end))))
+                .map(whole -> isNewest ? whole.with(progress.endingAt(end)) : whole);
+    }
+
+    /** Readers are then told that those minutes have no release, so they must not come back by themselves. */
+    public static ControllerState giveUp(ControllerState state) {
+        Schedule old = state.schedule();
+        List<Day> days = old.days().stream().map(day -> day.withCutOff(null)).toList();
+        return days.equals(old.days()) ? state : state.with(old.withDays(old.firstMinute(), days));
     }
 
     /** One shard after another, since the usual answer is no. */

@@ -69,7 +69,7 @@ public final class Retention {
                 FOR_EVER, Minutes.day(Minutes.of(settingsChanged.toEpochMilli() + Calendar.FREEZE_AHEAD_MILLIS)));
     }
 
-    /** For the step that finalizes an upgrade, from which on only a recorded one holds. */
+    /** For the step from level 4 to 5, from which on only a recorded one holds. */
     public static ControllerState recordFormer(ControllerState before, ControllerState finalized) {
         return unrecorded(before)
                 .filter(former -> holdsOn(before, former, today(before)))
@@ -81,7 +81,7 @@ public final class Retention {
     private static Optional<FormerRetention> unrecorded(ControllerState state) {
         boolean recovers =
                 state.progress().halted() || state.topology().origin().notBeforeMillis() > 0;
-        return recovers && state.topology().roster().level().admitsRelease4()
+        return recovers && state.topology().roster().level().predatesRelease5()
                 ? Optional.of(unknownBefore(state.policy().settingsChanged()))
                 : Optional.empty();
     }

@@ -8,7 +8,6 @@ import hushcount.server.admin.NodeReport.CounterCopy;
 import hushcount.server.admin.NodeReport.LedgerCopy;
 import hushcount.server.admin.Refusal;
 import hushcount.server.view.LedgerShard;
-import hushcount.server.view.Placement;
 import hushcount.server.view.Roster;
 import hushcount.server.view.Topology;
 import hushcount.server.view.View;
@@ -276,15 +275,9 @@ public final class NodeReports {
                 && copiesOf(shard).stream().anyMatch(copy -> copy.leavesOut(node));
     }
 
-    /** Whether enough of a shard's nodes to commit by themselves are silent, and one may still hold its lease. */
-    public boolean mayAcknowledgeUnheard(LedgerShard shard) {
-        Placement placement = shard.placement();
-        List<String> silent =
-                placement.holders().stream().filter(node -> !up(node)).toList();
-        return 2 * silent.size()
-                        > Math.min(
-                                placement.members().size(), placement.target().size())
-                && silent.stream().anyMatch(this::mayOnlyPause);
+    /** Whether a node is up, but for so short a time that its copies may not be at work yet. */
+    public boolean hasJustReturned(String node) {
+        return silence.hasJustReturned(node);
     }
 
     /** Whether a node is not up, but has been silent for less than its lease lasts. */

@@ -48,6 +48,7 @@ public final class Silence {
 
     private final Map<String, Long> awaitedSinceMillis = new HashMap<>();
     private final Map<String, Long> heardAtMillis = new HashMap<>();
+    private final Map<String, Long> upSinceMillis = new HashMap<>();
     private final Map<String, Long> lastInOutageMillis = new HashMap<>();
     private final Map<String, Long> silentInEarlierTermsMillis = new HashMap<>();
     private long nowMillis;
@@ -73,11 +74,15 @@ public final class Silence {
         if (awaitedSinceMillis.size() > roster.nodes().size()) {
             awaitedSinceMillis.keySet().removeIf(id -> roster.node(id).isEmpty());
             heardAtMillis.keySet().retainAll(awaitedSinceMillis.keySet());
+            upSinceMillis.keySet().retainAll(awaitedSinceMillis.keySet());
             lastInOutageMillis.keySet().retainAll(awaitedSinceMillis.keySet());
         }
     }
 
     void hear(String node) {
+        if (!isUp(node)) {
+            upSinceMillis.put(node, nowMillis);
+        }
         heardAtMillis.put(node, nowMillis);
         lastInOutageMillis.remove(node);
         silentInEarlierTermsMillis.remove(node);
@@ -131,6 +136,10 @@ public final class Silence {
 
     boolean isWithinARestartOf(long millis) {
         return nowMillis - millis < RESTART.toMillis();
+    }
+
+    boolean hasJustReturned(String node) {
+        return isUp(node) && isWithinARestartOf(upSinceMillis.getOrDefault(node, nowMillis));
     }
 
     boolean mayOnlyPause(String node) {

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * if that is still the state, so a deposed leader's decision is void.
  *
  * @param restoredAudit entries for the audit log that came from a backup
- * @param revoked the fingerprints that are new to {@link Revocations}; only from level 5 on, as is the receipt
+ * @param revoked the fingerprints that are new to {@link Revocations}
  */
 public record Change(
         ViewPatch patch,

@@ -26,7 +26,7 @@ import java.util.stream.Stream;
  * @param audit the newest operator actions, oldest first
  * @param savepoints they follow from the views, so the log does not carry them; none in stored formats 1 and 2
  * @param revoked ask {@link Revocations}
- * @param receipts of the newest orders, oldest first; none below level 5
+ * @param receipts of the newest orders, oldest first
  */
 public record ControllerState(
         View view,
@@ -92,9 +92,8 @@ public record ControllerState(
         Schedule schedule = Objects.equals(store, schedule().store())
                 ? schedule()
                 : schedule().withStore(store);
-        Duration lateness = changed.settings().lateness();
-        if (!topology().roster().level().admitsRelease4()
-                && !schedule.latenessOfUnplannedDays().orElse(lateness).equals(lateness)) {
+        Duration lateness = changed.settings().lateness().limit();
+        if (!schedule.latenessOfUnplannedDays().orElse(lateness).equals(lateness)) {
             schedule = schedule.withLateness(lateness);
         }
         return with(new View(version() + 1, topology(), schedule, progress()), changed);

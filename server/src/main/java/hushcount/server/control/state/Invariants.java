@@ -4,6 +4,7 @@ import hushcount.server.view.Day;
 import hushcount.server.view.LedgerShard;
 import hushcount.server.view.Progress;
 import hushcount.server.view.Publication;
+import hushcount.server.view.Schedule;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -18,7 +19,7 @@ public final class Invariants {
 
     /** Throws {@link IllegalStateException} if the change breaks an invariant, which only a bug or faulty memory can cause. */
     public static void check(ControllerState before, ControllerState after) {
-        checkReleases(before.progress(), after.progress());
+        checkReleases(before.progress(), after.progress(), before.schedule());
         require(after.revoked().size() >= before.revoked().size(), "no revocation is forgotten");
         if (after.schedule().version() != before.schedule().version()) {
             after.schedule().days().stream()
@@ -30,12 +31,14 @@ public final class Invariants {
         }
     }
 
-    private static void checkReleases(Progress before, Progress after) {
+    private static void checkReleases(Progress before, Progress after, Schedule days) {
         require(after.accountedMinute() >= before.accountedMinute(), "no published minute is forgotten");
         Publication was = before.published();
         Publication now = after.published();
         if (now != null && (was == null || now.minute() > was.minute())) {
-            require(now.equals(before.agreed()), "only what was agreed is published");
+            require(
+                    now.equals(before.agreed()) || days.cutOffEnds().contains(now),
+                    "only what was agreed is published");
             require(!before.halted(), "a halted cluster publishes nothing");
         } else if (now != null && was != null && now.minute() == was.minute()) {
             require(now.equals(was), "a published minute keeps its digests");

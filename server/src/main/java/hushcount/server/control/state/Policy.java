@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param revokedTokens those that were revoked below level 5; ask {@link Revocations}
  * @param doubtAnsweredIndex the entry of the log by which an operator last ended a halt for copies or a rollback
  * @param expiryWaitMinutes how much longer no day may expire; see {@code ExpiryGuard}
- * @param formerRetention from a backup; none below level 5
+ * @param formerRetention from a backup
  */
 public record Policy(
         Settings settings,
@@ -175,7 +175,7 @@ public record Policy(
                         .toList());
     }
 
-    Policy withRevokedTokens(List<Token> tokens) {
+    public Policy withRevokedTokens(List<Token> tokens) {
         return new Policy(
                 settings,
                 settingsChanged,

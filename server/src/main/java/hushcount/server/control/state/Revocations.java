@@ -1,6 +1,5 @@
 package hushcount.server.control.state;
 
-import hushcount.formats.Json;
 import hushcount.server.identity.Grant;
 import hushcount.server.identity.Token;
 import java.util.Collection;
@@ -12,15 +11,12 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * The secrets of all tokens that were ever revoked. The set only grows, and a restore merges it by union. From level 5 on, the state
- * holds a fingerprint of each, and the log carries only new ones. Before, the policy lists whole tokens, as release 4 reads them.
+ * The secrets of all tokens that were ever revoked. The set only grows, and a restore merges it by union. The state holds a
+ * fingerprint of each, and the log carries only new ones. Releases before 5.0.0 listed whole tokens in the policy, which the next change converts.
  */
 public final class Revocations {
     /** 64 bits. A collision only refuses a new token. */
     private static final int FINGERPRINT_DIGITS = 16;
-
-    /** Below level 5, the revoked and the working tokens share one entry of the log, which holds 4 MiB. */
-    private static final int MOST_LISTED_BYTES = 7 << 19;
 
     private final ControllerState state;
     private final Set<String> listed;
@@ -52,16 +48,11 @@ public final class Revocations {
     /** The state that knows of these too. Taking them out of the topology is left to the caller. */
     public ControllerState add(List<Token> tokens, Collection<String> fingerprints) {
         Set<String> more = new TreeSet<>(fingerprints);
-        List<Token> whole = List.of();
-        if (state.topology().roster().level().admitsRelease4()) {
-            whole = listWith(tokens);
-        } else {
-            more.addAll(listed);
-            more.addAll(fingerprintsOf(tokens));
-        }
-        return whole.equals(state.policy().revokedTokens()) && state.revoked().containsAll(more)
+        more.addAll(listed);
+        more.addAll(fingerprintsOf(tokens));
+        return state.policy().revokedTokens().isEmpty() && state.revoked().containsAll(more)
                 ? state
-                : state.withRevoked(more).with(state.policy().withRevokedTokens(whole));
+                : state.withRevoked(more).with(state.policy().withRevokedTokens(List.of()));
     }
 
     /** As {@link #add}, but a working token to which release 4 gave the secret of one of {@code tokens} is left working. */
@@ -72,15 +63,6 @@ public final class Revocations {
                 .filter(token -> !named.contains(shortened(token).setApart()))
                 .toList();
         return add(inForce(tokens, others), fingerprints);
-    }
-
-    private List<Token> listWith(List<Token> more) {
-        List<Token> all = Stream.concat(state.policy().revokedTokens().stream(), more.stream())
-                .distinct()
-                .toList();
-        return Json.write(List.of(all, state.topology().tokens())).length <= MOST_LISTED_BYTES
-                ? all
-                : all.stream().map(Revocations::shortened).distinct().toList();
     }
 
     private static Token shortened(Token token) {

@@ -167,7 +167,8 @@ public record ViewPatch(
                 now.catalogue(),
                 now.store(),
                 now.lateness(),
-                now.writer());
+                now.writer(),
+                now.incidents());
     }
 
     private Schedule merge(Schedule old, Schedule changes) {
@@ -191,6 +192,7 @@ public record ViewPatch(
                 changes.catalogue(),
                 changes.store(),
                 changes.lateness(),
-                changes.writer());
+                changes.writer(),
+                changes.incidents());
     }
 }

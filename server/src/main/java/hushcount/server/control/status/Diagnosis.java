@@ -109,7 +109,9 @@ public record Diagnosis(ControllerState state, NodeReports nodeReports) {
         }
         if (state.schedule().day(Minutes.day(minute)).isEmpty()) {
             return withheld(
-                    "The day has no plan and no secret yet.", List.of(), "Check the clocks of the controller's nodes.");
+                    "The day has no plan and no secret yet.",
+                    List.of(),
+                    "See whether a problem below says why. If none does, check the clocks of the controller's nodes.");
         }
         List<LedgerShard> unsealed = state.topology().ledgers().stream()
                 .filter(shard -> nodeReports.copiesOf(shard).stream().noneMatch(copy -> copy.sealedMinute() >= minute))
@@ -194,7 +196,7 @@ public record Diagnosis(ControllerState state, NodeReports nodeReports) {
 
     public Withheld withheldForStore(String failure) {
         return withheld(
-                "Most of the controller's nodes have restarted, and only the object store can show that their disks were not put back: "
+                "The release waits for its record, since only the object store can show that the nodes' disks were not put back: "
                         + failure + ".",
                 List.of(),
                 "Bring the store back, or mend its address or the nodes' credentials. Only if no disk or machine was put back from a snapshot, run `hushcount admin skip-store-check`.");
@@ -345,10 +347,12 @@ public record Diagnosis(ControllerState state, NodeReports nodeReports) {
     }
 
     private Stream<String> daysInDoubt() {
-        return state.schedule().lost().newestInDoubt(state.view()).stream()
-                .map(
-                        day -> "minutes up to " + Minutes.formatDay(day)
-                                + " may have been lost or erased, and give 503; run `hushcount admin restore`, and for what no backup holds `hushcount admin give-up-days`");
+        return state.view().newestDayInDoubt().stream()
+                .map(day -> "minutes up to " + Minutes.formatDay(day) + " may have been lost or erased, and give 503; "
+                        + (state.schedule().cutOffEnds().isEmpty()
+                                ? ""
+                                : "bring back the nodes that had saved them, or ")
+                        + "run `hushcount admin restore`, and for what no backup holds `hushcount admin give-up-days`");
     }
 
     private Stream<String> lostDays() {

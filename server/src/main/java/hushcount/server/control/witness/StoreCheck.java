@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Holds releases back until the object store has said whether the disks were put back in place, which from inside looks like a
- * power cut. Either ends most of the controller's processes, and so costs the cluster its salt. That is the only time that
- * releases wait for the store. One that is new to this leader is asked too, while they go on. For the leader's thread.
+ * power cut. Either ends most of the controller's processes, and so costs the cluster its salt. A store that is
+ * new to this leader is asked too. Unlike {@link MarkWait}, this also serves a cluster that may not write there. For the leader's thread.
  */
 public final class StoreCheck {
     private static final Duration BETWEEN_TRIES = Duration.ofSeconds(1);

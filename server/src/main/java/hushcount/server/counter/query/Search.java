@@ -63,7 +63,7 @@ public final class Search {
         return withoutApostrophes(folded(text));
     }
 
-    boolean isFoundIn(List<String> texts) {
+    public boolean isFoundIn(List<String> texts) {
         if (isEmpty()) {
             return true;
         }

@@ -19,6 +19,7 @@ import com.nimbusds.oauth2.sdk.TokenRequest;
 import com.nimbusds.oauth2.sdk.TokenResponse;
 import com.nimbusds.oauth2.sdk.device.DeviceAuthorizationRequest;
 import com.nimbusds.oauth2.sdk.device.DeviceAuthorizationResponse;
+import com.nimbusds.oauth2.sdk.device.DeviceCodeGrant;
 import com.nimbusds.oauth2.sdk.http.HTTPRequest;
 import com.nimbusds.oauth2.sdk.http.HTTPResponse;
 import com.nimbusds.oauth2.sdk.id.ClientID;
@@ -49,6 +50,7 @@ import org.jspecify.annotations.Nullable;
 /** One OpenID Connect provider, as its discovery document describes it. A provider that cannot be reached gives 503, and never 401. */
 public final class Provider {
     private static final int TIMEOUT_MILLIS = 5000;
+    private static final int TOO_MANY_REQUESTS = 429;
     private static final int MOST_KEY_SET_BYTES = 1 << 20;
 
     /** People who have signed in go on reading for so long while the provider is down, or until their ID token expires. */
@@ -128,7 +130,7 @@ public final class Provider {
                 .customParameter("code_challenge_method", CodeChallengeMethod.S256.getValue())
                 .build();
         try {
-            DeviceAuthorizationResponse response = DeviceAuthorizationResponse.parse(send(request));
+            DeviceAuthorizationResponse response = DeviceAuthorizationResponse.parse(requireNoOutage(send(request)));
             if (!response.indicatesSuccess()) {
                 throw refused(response.toErrorResponse().getErrorObject());
             }
@@ -153,7 +155,12 @@ public final class Provider {
             request.customParameter("code_verifier", codeVerifier);
         }
         try {
-            TokenResponse response = OIDCTokenResponseParser.parse(send(request.build()));
+            HTTPResponse answer = send(request.build());
+            // Auth0 says slow_down with this status, and a rate limiter in front of any provider means the same.
+            if (grant instanceof DeviceCodeGrant && answer.getStatusCode() == TOO_MANY_REQUESTS) {
+                return new Redemption(null, true);
+            }
+            TokenResponse response = OIDCTokenResponseParser.parse(requireNoOutage(answer));
             if (response.indicatesSuccess()) {
                 OIDCTokens tokens = response.toSuccessResponse().getTokens().toOIDCTokens();
                 if (tokens.getIDToken() == null) {
@@ -193,8 +200,11 @@ public final class Provider {
         http.setConnectTimeout(TIMEOUT_MILLIS);
         http.setReadTimeout(TIMEOUT_MILLIS);
         http.setFollowRedirects(false);
-        HTTPResponse response = http.send();
-        if (response.getStatusCode() >= 429) {
+        return http.send();
+    }
+
+    private static HTTPResponse requireNoOutage(HTTPResponse response) throws IOException {
+        if (response.getStatusCode() >= TOO_MANY_REQUESTS) {
             throw new IOException("it answered with status " + response.getStatusCode());
         }
         return response;

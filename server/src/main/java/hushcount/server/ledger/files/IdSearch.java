@@ -16,6 +16,9 @@ final class IdSearch {
     /** A query's index plus one, or zero. */
     private final int[] cells;
 
+    /** Kept from one filter to the next, since it takes up to 8 KiB. */
+    private final BitSet fingerprints = new BitSet(0);
+
     private final int shift;
     private int uncounted;
 
@@ -50,13 +53,13 @@ final class IdSearch {
 
     /** Those that may hold an open query's id. */
     BitSet stretchesIn(RunFilter filter) {
-        var stretches = new BitSet(0);
+        fingerprints.clear();
         for (int index : indexes) {
             if (isOpen(index)) {
-                filter.markStretches(queries.listenerHashes[index], queries.ids[index], stretches);
+                filter.suspect(queries.listenerHashes[index], queries.ids[index], fingerprints);
             }
         }
-        return stretches;
+        return fingerprints.isEmpty() ? new BitSet(0) : filter.stretchesWith(fingerprints);
     }
 
     void scan(Effects effects) {

@@ -48,27 +48,32 @@ final class RunFilter {
         starts[stretchCount] = starts[stretchCount - 1] + storedBytes;
     }
 
-    /** Sets the number of each stretch that may hold the id. */
-    void markStretches(long listenerHash, long id, BitSet stretches) {
+    /** Adds the id's fingerprint to the set, unless no stretch can hold the id. */
+    void suspect(long listenerHash, long id, BitSet wanted) {
         long mixed = mix(listenerHash, id);
         int pair = pairOf(mixed);
         if (((bits(mixed) & ~words[pair]) | (bits(mixed >>> 24) & ~words[pair + 1])) == 0) {
-            for (int number = 0; number < count; number++) {
-                if (fingerprints[number] == fingerprint(mixed)) {
-                    stretches.set(stretchOf(number));
+            wanted.set(fingerprint(mixed));
+        }
+    }
+
+    /** The numbers of the stretches that hold any of those fingerprints. One pass serves however many there are. */
+    BitSet stretchesWith(BitSet wanted) {
+        var stretches = new BitSet(stretchCount);
+        for (int stretch = 0; stretch < stretchCount; stretch++) {
+            for (int number = firstEffects[stretch], end = firstEffects[stretch + 1]; number < end; number++) {
+                if (wanted.get(fingerprints[number])) {
+                    stretches.set(stretch);
+                    break;
                 }
             }
         }
+        return stretches;
     }
 
     /** In bytes from the first effect. For the stretch after the last it is the end of all. */
     int startOf(int stretch) {
         return starts[stretch];
-    }
-
-    private int stretchOf(int effectNumber) {
-        int found = Arrays.binarySearch(firstEffects, 0, stretchCount, effectNumber);
-        return found >= 0 ? found : -found - 2;
     }
 
     private static char fingerprint(long mixed) {

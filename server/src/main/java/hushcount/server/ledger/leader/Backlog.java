@@ -8,6 +8,7 @@ import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,8 +32,14 @@ final class Backlog {
 
     private final Deque<Part> parts = new ArrayDeque<>();
     private final FloodGuard floods = new FloodGuard();
+    private final IntSupplier usualBytes;
     private int bytes;
     private boolean closed;
+
+    /** @param usualBytes what it may hold now. Only a lone part and light ones may exceed that. */
+    Backlog(IntSupplier usualBytes) {
+        this.usualBytes = usualBytes;
+    }
 
     synchronized void close() {
         closed = true;
@@ -47,10 +54,12 @@ final class Backlog {
     }
 
     synchronized boolean hasRoom(EventBatch batch, long nowNanos) {
+        int total = bytes + batch.size();
         return !closed
-                && bytes + batch.size() <= MOST_BYTES
+                && total <= MOST_BYTES
                 && (parts.isEmpty()
-                        || nowNanos - parts.getFirst().arrivalNanos < LONG_WAIT_NANOS
+                        || (total <= usualBytes.getAsInt()
+                                && nowNanos - parts.getFirst().arrivalNanos < LONG_WAIT_NANOS)
                         || batch.size() < lightBytes());
     }
 
@@ -60,7 +69,7 @@ final class Backlog {
             return null;
         }
         BitSet shed = new BitSet(0);
-        if (bytes >= MOST_BYTES / 4) {
+        if (bytes >= usualBytes.getAsInt() / 4) {
             floods.advance(nowNanos);
             for (EventBatch.Cursor event = batch.cursor(); event.next(); ) {
                 if (!floods.admit(event.listenerHash())) {
@@ -78,10 +87,10 @@ final class Backlog {
     }
 
     /** Takes the oldest part, and those after it that fit with it in that many bytes. Light parts are added to that. */
-    synchronized List<Part> take(int mostBytes) {
+    synchronized List<Part> take(int entryBytes) {
         List<Part> taken = new ArrayList<>();
         int lightBytes = lightBytes();
-        for (int left = bytes - mostBytes;
+        for (int left = bytes - entryBytes;
                 !parts.isEmpty() && (taken.isEmpty() || bytes - weight(parts.getFirst()) >= left); ) {
             taken.add(removeOldest());
         }

@@ -7,7 +7,7 @@ import java.util.Deque;
 /**
  * Keeps one follower within a few seconds' work of its leader, since a failover may have to wait for all that it lacks.
  *
- * <p>A follower starts to <em>set the pace</em> when it works steadily, needs over {@link #CATCH_UP_SECONDS} for what it lacks, and
+ * <p>Where {@link SlowFollowers} allows it, a follower starts to <em>set the pace</em> when it works steadily, needs over {@link #CATCH_UP_SECONDS} for what it lacks, and
  * still loses ground. So one that is dead, paused or catching up after a restart slows nobody. It stops setting the pace when it
  * stalls, or has kept up for {@link #RELEASE_SECONDS}.
  *
@@ -67,8 +67,8 @@ final class FollowerPace {
         progressedAt = seconds;
     }
 
-    /** To be called about twice a second. */
-    void observe(double seconds, FollowerLag lag) {
+    /** To be called about twice a second. One that may not set the pace is only measured. */
+    void observe(double seconds, FollowerLag lag, boolean maySetPace) {
         Sample before = last;
         last = new Sample(seconds, lag);
         measureGrowth(before.lag(), lag);
@@ -82,7 +82,7 @@ final class FollowerPace {
         } else {
             hasPaused = false;
         }
-        setsPace &= seconds - struggledAt < RELEASE_SECONDS;
+        setsPace &= maySetPace && seconds - struggledAt < RELEASE_SECONDS;
         renewCredit(seconds - before.seconds());
     }
 

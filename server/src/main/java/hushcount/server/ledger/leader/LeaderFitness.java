@@ -43,7 +43,7 @@ public final class LeaderFitness {
 
     private static final Duration FULL_REST = Duration.ofMinutes(5);
 
-    /** The least rest before a node that needed relief gets its own shards back. */
+    /** The least rest before a node that needed relief gets its own shards back, or relieves another. */
     static final Duration REST_BEFORE_RETURN = Duration.ofSeconds(30);
 
     /** A node gives away or takes one lead in this time, since its load does not show a hand-over that is under way. */
@@ -177,7 +177,7 @@ public final class LeaderFitness {
                 shard.id(),
                 lastIndex,
                 new Terms(
-                        Duration.ZERO,
+                        REST_BEFORE_RETURN,
                         false,
                         NEVER,
                         LASTING_STRAIN,

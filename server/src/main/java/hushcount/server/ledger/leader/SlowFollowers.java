@@ -5,19 +5,28 @@ import hushcount.server.raft.FollowerLag;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
-/** On a shard's leader, holds the intake to {@linkplain FollowerPace each follower's pace}, and names those that stay behind. */
+/**
+ * On a shard's leader, names the followers that stay behind, so that the controller replaces them. They slow nobody meanwhile.
+ *
+ * <p>The exception is a cluster with no node to spare. There the shard would in effect have two copies for good, so the intake is held
+ * to {@linkplain FollowerPace the follower's pace}.
+ */
 public final class SlowFollowers {
     private static final double WORTH_NAMING_SECONDS = 10;
+
+    /** A node that has restarted is slow until it has loaded its files and compiled its code. */
+    private static final double WARMING_UP_SECONDS = 60;
 
     private final Clock clock;
     private final long beganNanos;
     private final Map<String, FollowerPace> paces = new HashMap<>();
     private final Map<String, Double> lagsSince = new TreeMap<>();
+    /** Kept for twice the time to warm up, so that a follower which keeps falling silent is not excused for ever. */
+    private final Map<String, Double> returnedAt = new HashMap<>();
 
     /** A silent follower may be dead, so it slows nobody. */
     private Set<String> answering = Set.of();
@@ -27,15 +36,26 @@ public final class SlowFollowers {
         beganNanos = clock.nanoTime();
     }
 
-    /** To be called about twice a second, with no followers while the copy does not lead. */
-    public synchronized void observe(Map<String, FollowerLag> lags) {
+    /**
+     * To be called about twice a second, with no followers while the copy does not lead.
+     *
+     * @param canBeReplaced whether the cluster has a node that holds no copy of the shard
+     */
+    public synchronized void observe(Map<String, FollowerLag> lags, boolean canBeReplaced) {
         double now = seconds();
+        returnedAt.values().removeIf(at -> now - at > 2 * WARMING_UP_SECONDS);
+        for (String node : lags.keySet()) {
+            if (!answering.isEmpty() && !answering.contains(node)) {
+                returnedAt.putIfAbsent(node, now);
+            }
+        }
         answering = Set.copyOf(lags.keySet());
         paces.values().removeIf(pace -> lags.isEmpty() || !pace.outlastsSilenceAt(now));
         lagsSince.keySet().retainAll(lags.keySet());
         lags.forEach((node, lag) -> {
             FollowerPace pace = paces.computeIfAbsent(node, _ -> new FollowerPace(now, lag));
-            pace.observe(now, lag);
+            boolean warmsUp = returnedAt.containsKey(node) && now - returnedAt.get(node) < WARMING_UP_SECONDS;
+            pace.observe(now, lag, !canBeReplaced && (pace.setsPace() || !warmsUp));
             if (pace.lags()) {
                 lagsSince.putIfAbsent(node, now);
             } else {
@@ -58,13 +78,6 @@ public final class SlowFollowers {
         return lagsSince.entrySet().stream()
                 .filter(since -> now - since.getValue() >= WORTH_NAMING_SECONDS)
                 .map(Map.Entry::getKey)
-                .toList();
-    }
-
-    /** Those laggards that are too slow for the load, and not merely catching up. */
-    public synchronized List<String> pacers() {
-        return laggards().stream()
-                .filter(node -> Objects.requireNonNull(paces.get(node)).setsPace())
                 .toList();
     }
 

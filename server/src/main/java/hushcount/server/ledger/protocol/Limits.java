@@ -5,7 +5,7 @@ package hushcount.server.ledger.protocol;
  *
  * @param entryBytes an entry is proposed once it has reached this size, so it can be larger by one event
  * @param proposedBytes no further entry is proposed while so much waits to be committed
- * @param idsInLookUp the ids that one thread looks up on disk; a pass with more uses several threads
+ * @param idsInLookUp a pass looks up so many ids on one thread, and further ones on several, by slot
  * @param replayBytes a warm follower collects so much of a slot's effects before it replays them. An effect costs several times as
  *     much alone, but a takeover waits for all that are collected.
  */

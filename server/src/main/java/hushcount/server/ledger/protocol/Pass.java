@@ -1,6 +1,7 @@
 package hushcount.server.ledger.protocol;
 
 import hushcount.server.ledger.files.IdQueries;
+import hushcount.server.ledger.files.SlotInfo;
 import hushcount.server.ledger.slot.Effects;
 import hushcount.wire.HashRange;
 import java.io.IOException;
@@ -38,7 +39,13 @@ final class Pass {
     }
 
     Suspects suspectsOf(int day) {
-        return byDay.computeIfAbsent(day, _ -> new Suspects(limits.idsInLookUp()));
+        return byDay.computeIfAbsent(
+                day,
+                _ -> new Suspects(
+                        () -> from.reading.slots(day).stream()
+                                .map(SlotInfo::range)
+                                .toList(),
+                        limits.idsInLookUp()));
     }
 
     void lookUp(Runnable whenDone) {

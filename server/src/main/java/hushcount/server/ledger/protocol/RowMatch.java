@@ -8,7 +8,7 @@ import hushcount.privacy.Prices;
 import hushcount.privacy.Tallies;
 import hushcount.privacy.admission.SampleAudit;
 import hushcount.server.ledger.slot.EffectLayout;
-import hushcount.server.ledger.slot.Effects;
+import hushcount.server.ledger.slot.EffectReader;
 import hushcount.server.ledger.slot.FieldHasher;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -30,8 +30,6 @@ final class RowMatch {
     private static final int NO_GROUP_ROW = -1;
 
     private final byte[] rows;
-    private final Effects effects;
-    private final EffectLayout layout;
     private final FieldHasher fields;
     private final SampleAudit samples;
     private final ReservedKey.Table reservedKeys;
@@ -41,9 +39,7 @@ final class RowMatch {
     private final boolean[] hasGroups;
 
     /** The effect that the last row belonged to. */
-    private int effect = -1;
-
-    private int nextEffect;
+    private final EffectReader effect;
 
     private long owed;
     /** A bit for each key index and tier for which that effect has had the row that it allows. */
@@ -68,9 +64,7 @@ final class RowMatch {
         this.reservedKeys = reservedKeys;
         this.prices = prices;
         rows = part.rows().bytes();
-        effects = part.effects();
-        nextEffect = effects.offset();
-        layout = EffectLayout.of(calibration);
+        effect = new EffectReader(part.effects(), EffectLayout.of(calibration));
         fields = new FieldHasher(parameters, salt);
         this.samples = samples;
         groupFields = parameters.estimation().by().size();
@@ -88,8 +82,8 @@ final class RowMatch {
             matches = takeGroupRow(start, end) && isOfEffect(minuteOfDay);
         } else if (keyIndex < Parameters.MAX_KEYS) {
             matches = takeOwed(keyIndex)
-                    && layout.isOfKey(effects, effect, keyIndex, fields.hash(rows, start, hash))
-                    && layout.isChargedAt(effects, effect, keyIndex, minuteOfDay, dueStep(keyIndex, start, end));
+                    && effect.isOfKey(keyIndex, fields.hash(rows, start, hash))
+                    && effect.isChargedAt(keyIndex, minuteOfDay, dueStep(keyIndex, start, end));
         } else {
             totalStart = start;
             totalEnd = end;
@@ -101,7 +95,7 @@ final class RowMatch {
     }
 
     private int dueStep(int keyIndex, int start, int end) {
-        return prices == null ? layout.priceStep(effects, effect, keyIndex) : prices.stepOf(rows, start, end - start);
+        return prices == null ? effect.priceStep(keyIndex) : prices.stepOf(rows, start, end - start);
     }
 
     void finish() {
@@ -127,21 +121,21 @@ final class RowMatch {
         boolean isDue =
                 samples.usesCapacity(keyIndex, tier) ? takeOwed(FIRST_TALLY + keyIndex) : takeOnce(keyIndex, tier);
         return isDue
-                && effects.touches(effect, keyIndex)
+                && effect.touches(keyIndex)
                 && samples.mayTally(
                         keyIndex,
                         tier,
-                        (effects.countedKeys(effect) >>> keyIndex & 1) != 0,
-                        Effects.minuteOf(effects.mark(effect)),
-                        effects.capState(effect, keyIndex),
-                        effects.id(effect),
-                        effects.listenerHash(effect));
+                        (effect.countedKeys() >>> keyIndex & 1) != 0,
+                        effect.minuteOfDay(),
+                        effect.capState(keyIndex),
+                        effect.id(),
+                        effect.listenerHash());
     }
 
     private boolean takeOnce(int keyIndex, int tier) {
         long before = usedTiers;
         usedTiers |= 1L << (tier * Parameters.MAX_KEYS + keyIndex);
-        return effect >= 0 && usedTiers != before;
+        return effect.touches(0) && usedTiers != before;
     }
 
     private boolean takeDelay(ReservedKey.Delay delay) {
@@ -166,7 +160,7 @@ final class RowMatch {
     }
 
     private boolean isOfEffect(int minuteOfDay) {
-        return Effects.minuteOf(effects.mark(effect)) == minuteOfDay;
+        return effect.minuteOfDay() == minuteOfDay;
     }
 
     private boolean takeOwed(int row) {
@@ -177,16 +171,14 @@ final class RowMatch {
 
     /** Returns false if no effect is left that owes a row. */
     private boolean turnToOwingEffect() {
-        while (owed == 0 && nextEffect < effects.end()) {
-            effect = nextEffect;
-            if (!layout.isWellFormed(effects, effect)) {
+        while (owed == 0 && effect.hasNext()) {
+            if (!effect.turnToNext()) {
                 throw new MismatchException("an effect does not fit the day's keys");
             }
-            nextEffect = effects.next(effect);
             usedTiers = 0;
             allowsDelayClass = false;
-            int sampled = effects.samples(effect);
-            owed = effects.countedKeys(effect) | (sampled == 0 ? 0 : rowsOf(sampled));
+            int sampled = effect.samples();
+            owed = effect.countedKeys() | (sampled == 0 ? 0 : rowsOf(sampled));
         }
         return owed != 0;
     }
@@ -194,6 +186,6 @@ final class RowMatch {
     private long rowsOf(int sampled) {
         return (long) samples.talliesByCapacity(sampled) << FIRST_TALLY
                 | (SampleAudit.samplesDelay(sampled) ? 1L << DELAY_SAMPLE : 0)
-                | (long) samples.levelsReached(sampled, effects.capState(effect, 0)) << FIRST_LEVEL;
+                | (long) samples.levelsReached(sampled, effect.capState(0)) << FIRST_LEVEL;
     }
 }

@@ -118,16 +118,6 @@ public record Effects(byte[] bytes, int offset, int length) {
         return counted;
     }
 
-    /** Whether the effect has a change for that key index. */
-    public boolean touches(int effect, int keyIndex) {
-        return changeOf(effect, keyIndex) >= 0;
-    }
-
-    /** Of a key index that the effect {@link #touches}. */
-    public long capState(int effect, int keyIndex) {
-        return capState(changeOf(effect, keyIndex));
-    }
-
     /** Copies one effect, for which a few moves cost less than a call of the JDK's routine. */
     public void copy(int effect, byte[] target, int to) {
         long hash = listenerHash(effect);
@@ -144,19 +134,6 @@ public record Effects(byte[] bytes, int offset, int length) {
         if (ofRollups > 0) {
             System.arraycopy(bytes, effect + LEAST_BYTES, target, to + LEAST_BYTES, ofRollups);
         }
-    }
-
-    /** Where the change for a key index starts, or -1. */
-    int changeOf(int effect, int keyIndex) {
-        if (keyIndex == 0) {
-            return effect + CHANGES;
-        }
-        for (int change = effect + LEAST_BYTES, end = next(effect); change < end; change += CHANGE_BYTES) {
-            if (Play.keyIndex(play(change)) == keyIndex) {
-                return change;
-            }
-        }
-        return -1;
     }
 
     long play(int change) {

@@ -6,7 +6,7 @@ import hushcount.wire.LittleEndian;
 import java.util.List;
 
 /**
- * Makes the key hashes that {@link SlotJudge} and {@link EffectLayout#isOfKey} take. Immutable.
+ * Makes the key hashes that {@link SlotJudge} and {@link EffectReader#isOfKey} take. Immutable.
  *
  * <p>Any evenly spread hash gives right verdicts. This one also lets rollups share memory. It is the sum of one hash for
  * each field, and a slot takes fingerprints from the difference to the listener's first key. So a field that never changes
@@ -79,10 +79,19 @@ public final class FieldHasher {
         for (; at + Long.BYTES <= to; at += Long.BYTES) {
             hash = Hashing.mix(hash, LittleEndian.getLong(key, at));
         }
-        long rest = 0;
-        for (; at < to; at++) {
-            rest = rest << Byte.SIZE | Byte.toUnsignedLong(key[at]);
+        return Hashing.mix(hash, bigEndian(key, at, to));
+    }
+
+    /** Of fewer than eight bytes. Where it can, it reads the word that ends with them, since a loop's end is hard to predict. */
+    private static long bigEndian(byte[] key, int from, int to) {
+        if (to >= Long.BYTES) {
+            return Long.reverseBytes(LittleEndian.getLong(key, to - Long.BYTES))
+                    & ((1L << ((to - from) * Byte.SIZE)) - 1);
         }
-        return Hashing.mix(hash, rest);
+        long value = 0;
+        for (int at = from; at < to; at++) {
+            value = value << Byte.SIZE | Byte.toUnsignedLong(key[at]);
+        }
+        return value;
     }
 }

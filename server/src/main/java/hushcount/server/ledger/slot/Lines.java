@@ -29,6 +29,13 @@ final class Lines {
         count = at + 2;
     }
 
+    /** Fetches early if so many more would not fit. */
+    void makeRoom(int more) {
+        if (count + more > addresses.length) {
+            fetch();
+        }
+    }
+
     /** Loads the lines that were added, and forgets them. */
     void fetch() {
         int loaded = 0;

@@ -57,7 +57,7 @@ final class Prefetcher {
             regions[event] = region;
             hashes[event] = indexHash;
             Listeners.listIndex(region, indexHash, lines);
-            region.filter.list(IdFilter.hash(listenerHash, events.fingerprints[event]), lines);
+            region.filter.listForAdding(IdFilter.hash(listenerHash, events.fingerprints[event]), lines);
         }
     }
 

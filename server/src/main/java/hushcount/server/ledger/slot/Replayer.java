@@ -83,7 +83,7 @@ public final class Replayer implements AutoCloseable {
     private void addIds(int count) {
         for (int at = 0; at < count; at++) {
             idHashes[at] = IdFilter.hash(SortedTail.hash(effects[at]), RawMemory.getLong(effects[at], Effects.ID));
-            region.filter.list(idHashes[at], lines);
+            region.filter.listForAdding(idHashes[at], lines);
         }
         lines.fetch();
         for (int at = 0; at < count; at++) {

@@ -61,20 +61,6 @@ public final class SlotJudge {
         admission.offered = isResend ? rollups & ~admission.standingAlone : rollups;
     }
 
-    /** Gives {@link Slot#mayHaveId} for each event of a block. */
-    public static void screen(Slot[] slotOfEvent, EventColumns events, boolean[] mayHaveId) {
-        Lines lines = new Lines(IdFilter.MOST_LINES * events.size());
-        long[] hashes = new long[events.size()];
-        for (int event = 0; event < hashes.length; event++) {
-            hashes[event] = IdFilter.hash(events.listenerHashes[event], events.fingerprints[event]);
-            slotOfEvent[event].region().filter.list(hashes[event], lines);
-        }
-        lines.fetch();
-        for (int event = 0; event < hashes.length; event++) {
-            mayHaveId[event] = slotOfEvent[event].region().filter.mayHave(hashes[event]);
-        }
-    }
-
     /**
      * Fetches the memory that a block's events will need, all at once. {@link #judge} is right without it, but slower.
      *

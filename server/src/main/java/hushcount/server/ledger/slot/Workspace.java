@@ -18,20 +18,24 @@ final class Workspace implements AutoCloseable {
 
     /** Memory for one purpose. It holds whatever its last user left. */
     static final class Area {
-        /** An area is kept while it has no more than this beyond twice what is asked for. */
+        /** An area is too large if it has more than this beyond twice what is asked for. */
         private static final long SLACK_BYTES = 4L * HugePages.BYTES;
+
+        /** Large and small slots take turns, so an area shrinks only once it has been too large so many times in a row. */
+        private static final int MOST_WASTEFUL_USES = 32;
         /** Only a checkpoint that has fallen far behind needs more. */
         private static final long MOST_KEPT_BYTES = 96 << 20;
 
         private @Nullable HugePages pages;
         private long writtenBytes;
+        private int wastefulUses;
 
         /** Its content may be lost. */
         MemorySegment take(long bytes) {
             HugePages present = pages;
-            if (present == null
-                    || present.memory().byteSize() < bytes
-                    || present.memory().byteSize() > 2 * bytes + SLACK_BYTES) {
+            boolean isWasteful = present != null && present.memory().byteSize() > 2 * bytes + SLACK_BYTES;
+            wastefulUses = isWasteful ? wastefulUses + 1 : 0;
+            if (present == null || present.memory().byteSize() < bytes || wastefulUses > MOST_WASTEFUL_USES) {
                 keepAtMost(0);
                 present = new HugePages(RawMemory.roundUp(bytes + bytes / 2 + 1, HugePages.BYTES));
                 pages = present;

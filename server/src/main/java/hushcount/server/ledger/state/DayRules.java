@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param reachesBack whether its lateness holds from its start, also if that takes the horizon back. The day before must have kept
  *     all its ids. False in stored formats 1 and 2.
  * @param catalogue the file of the day's frozen catalogue; null if its keys need none
+ * @param wholeDay whether events of this day count in it also beyond the lateness; never below level 6
  */
 public record DayRules(
         int day,
@@ -31,7 +32,10 @@ public record DayRules(
         long earlinessMillis,
         @JsonSetter(nulls = Nulls.AS_EMPTY) int counterShards,
         @JsonSetter(nulls = Nulls.AS_EMPTY) boolean reachesBack,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String catalogue) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String catalogue,
+
+        @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+        boolean wholeDay) {
     public DayRules(
             int day,
             Calibration calibration,
@@ -39,7 +43,18 @@ public record DayRules(
             long earlinessMillis,
             int counterShards,
             boolean reachesBack) {
-        this(day, calibration, latenessMillis, earlinessMillis, counterShards, reachesBack, null);
+        this(day, calibration, latenessMillis, earlinessMillis, counterShards, reachesBack, null, false);
+    }
+
+    public DayRules(
+            int day,
+            Calibration calibration,
+            long latenessMillis,
+            long earlinessMillis,
+            int counterShards,
+            boolean reachesBack,
+            @Nullable String catalogue) {
+        this(day, calibration, latenessMillis, earlinessMillis, counterShards, reachesBack, catalogue, false);
     }
 
     public DayRules(int day, Calibration calibration, long latenessMillis, long earlinessMillis) {
@@ -53,11 +68,12 @@ public record DayRules(
         return new DayRules(
                 day.number(),
                 day.ordered(),
-                day.lateness().toMillis(),
+                day.lateness().limit().toMillis(),
                 day.earliness().toMillis(),
                 day.counterShards(),
                 idsAreKept,
-                day.plan().catalogue());
+                day.plan().catalogue(),
+                day.lateness().wholeDay() && day.ordered().parameters().keepsIdsAllDay());
     }
 
     /** Slots cannot hold a day of the first cap rule, whose rollups share the main key's points. */
@@ -76,7 +92,8 @@ public record DayRules(
                         earlinessMillis,
                         shards,
                         planned.reachesBack,
-                        catalogue));
+                        catalogue,
+                        wholeDay));
     }
 
     /**
@@ -105,7 +122,8 @@ public record DayRules(
                 earlinessMillis,
                 counterShards,
                 reachesBack,
-                catalogue);
+                catalogue,
+                wholeDay);
     }
 
     public static void writeAll(Collection<DayRules> days, ByteWriter out) {

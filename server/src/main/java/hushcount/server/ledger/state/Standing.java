@@ -17,7 +17,7 @@ import java.util.stream.Stream;
  * The small part of a shard's state, as one value that other threads may read.
  *
  * @param timeMillis the latest time in the log
- * @param horizonMillis events before it are late, and days that end at or before it are forgotten
+ * @param horizonMillis days that end at or before it are forgotten, and events before it are late unless their day accepts them
  * @param rules of the open minute's day and later ones
  * @param children the shards that were split from this one
  */
@@ -79,6 +79,17 @@ public record Standing(
 
     public int firstKeptDay() {
         return Minutes.day(Minutes.of(horizonMillis));
+    }
+
+    /**
+     * Whether an event of that time is too old to count. An event never counts before its own day, so the open day's ids tell of
+     * every event of that day whether it has counted, unless a replica has erased them early.
+     */
+    public boolean isLate(long eventMillis, DayRules today) {
+        return eventMillis < horizonMillis
+                && !(today.wholeDay()
+                        && firstKeptDay() <= today.day()
+                        && eventMillis >= Minutes.startMillis(Minutes.firstOf(today.day())));
     }
 
     /** Marks the late events whose days are forgotten by now. */

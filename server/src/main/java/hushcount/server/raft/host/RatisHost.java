@@ -92,6 +92,12 @@ public final class RatisHost implements RaftHost {
                 PeerMethod.RAFT_FOLD,
                 request -> replica(GroupLink.groupOf(request)).answerFolded(request));
         Detour.serve(peers, tuning);
+        peers.whenBroken(node -> pool.execute(() -> replicas.values().stream()
+                .map(RatisReplica::supervisor)
+                .forEach(supervisor -> supervisor
+                        .run()
+                        .ifPresent(run -> run.earlyElection()
+                                .suspect(node, supervisor.view().members())))));
         copier.serve(SnapshotFetcher.KIND, name -> replica(Long.parseLong(name)).offerSnapshot());
         copier.serve(
                 SnapshotFetcher.DOUBTED_KIND,

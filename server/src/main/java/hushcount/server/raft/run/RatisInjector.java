@@ -214,6 +214,26 @@ final class RatisInjector {
         }
     }
 
+    /** Does what a follower's timer does when it runs out. Like that, it does nothing while entries are being written. */
+    static void stand(RaftServer.Division division) {
+        try {
+            synchronized (division) {
+                Object role = field(division, "role").get(division);
+                var follower = (Optional<?>) method(role, "getFollowerState").invoke(role);
+                if (follower.isPresent()
+                        && method(follower.get(), "getOutstandingOp")
+                                .invoke(follower.get())
+                                .equals(0)) {
+                    method(division, "changeToCandidate", boolean.class).invoke(division, false);
+                }
+            }
+        } catch (InvocationTargetException e) {
+            throw new IllegalStateException("the replica cannot stand", e.getCause());
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError("this version of Ratis starts its elections differently", e);
+        }
+    }
+
     /** Returns what sets a follower's election timer back to where it is now. */
     static Runnable markElectionTimer(RaftServer.Division division) {
         try {

@@ -135,6 +135,10 @@ public final class RatisRun implements MachineDriver.Run {
         return backlog;
     }
 
+    public EarlyElection earlyElection() {
+        return new EarlyElection(parts, this, division);
+    }
+
     public Loader loader() {
         return loader;
     }

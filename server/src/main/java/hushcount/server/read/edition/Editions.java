@@ -160,9 +160,10 @@ public final class Editions {
     }
 
     private static Standing standingBy(KeyJudge judge, Map<String, String> key) {
-        if (judge.edition()
-                .filter(edition -> !edition.hasRowWith(key, detailsOf(key)))
-                .isPresent()) {
+        if (judge.tellsItsOwner(key)
+                && judge.edition()
+                        .filter(edition -> !edition.hasRowWith(key, detailsOf(key)))
+                        .isPresent()) {
             return Standing.EMPTY;
         }
         return judge.allowsListing(key) ? Standing.READABLE : Standing.HIDDEN;

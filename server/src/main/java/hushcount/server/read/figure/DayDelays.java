@@ -39,7 +39,11 @@ final class DayDelays {
 
     private final Release release;
     private final int midnight;
-    private final int latenessMinutes;
+    /** How many delay classes, from the first on, can hold events. */
+    private final int classes;
+    /** How many of them lie within the limit of the lateness. The others only hold the backlogs of outages. */
+    private final int usualClasses;
+
     private final List<Integer> stops = new ArrayList<>();
     /** Of the day. */
     private final BitSet minutes = new BitSet();
@@ -62,7 +66,8 @@ final class DayDelays {
     private DayDelays(Release newest) {
         release = newest;
         midnight = Minutes.firstOf(Minutes.day(newest.minute()));
-        latenessMinutes = newest.latenessMinutes();
+        classes = DelayedEvents.classesWithin(newest.longestDelayMinutes());
+        usualClasses = DelayedEvents.classesWithin(newest.limitMinutes());
     }
 
     private void add(int stop, Period period) {
@@ -90,7 +95,7 @@ final class DayDelays {
     }
 
     private int keysPerGroup() {
-        return FIRST_CLASS + DelayedEvents.classesWithin(latenessMinutes);
+        return FIRST_CLASS + classes;
     }
 
     static long heapBytesOf(List<String> group, int values) {
@@ -104,9 +109,9 @@ final class DayDelays {
         int last = period.end().minute();
         return new Gains(
                 withinDay(Stream.of(new Gain(SAMPLE, first - 1, last, 1))),
-                withinDay(DelayedEvents.into(first, last, latenessMinutes).stream()
+                withinDay(DelayedEvents.into(first, last, release.latenessMinutesOf(first - 1)).stream()
                         .map(DayDelays::gainOf)),
-                withinDay(DelayedEvents.outOf(first, last, latenessMinutes).stream()
+                withinDay(DelayedEvents.outOf(first, last, release.latenessMinutesOf(last)).stream()
                         .map(DayDelays::gainOf)));
     }
 
@@ -120,7 +125,7 @@ final class DayDelays {
                         Math.max(gain.after, release.firstOfDay() - 1),
                         Math.min(gain.through, release.minute()),
                         gain.weight))
-                .filter(gain -> gain.through > gain.after)
+                .filter(gain -> gain.through > gain.after && gain.key < keysPerGroup())
                 .toList();
     }
 
@@ -155,17 +160,23 @@ final class DayDelays {
             List<DelayedEvents> byGroup = new ArrayList<>();
             for (int firstKey = 0; firstKey < keys.size(); firstKey += keysPerGroup()) {
                 byGroup.add(new DelayedEvents(
-                        sum(firstKey, gains.counted), sum(firstKey, gains.movedIn), sum(firstKey, gains.movedOut)));
+                        sum(firstKey, gains.counted, true),
+                        sum(firstKey, gains.movedIn, true),
+                        sum(firstKey, gains.movedOut, true),
+                        sum(firstKey, gains.movedIn, false),
+                        sum(firstKey, gains.movedOut, false)));
             }
             return byGroup;
         }
 
         /** Each gain is of another key, so their noises are independent. */
-        private Noisy sum(int firstKey, List<Gain> gains) {
+        private Noisy sum(int firstKey, List<Gain> gains, boolean usual) {
             Noisy sum = Noisy.ZERO;
             for (Gain gain : gains) {
-                sum = sum.plus(
-                        gained(firstKey + gain.key, gain.after, gain.through).times(gain.weight));
+                if (usual == (gain.key < FIRST_CLASS + usualClasses)) {
+                    sum = sum.plus(gained(firstKey + gain.key, gain.after, gain.through)
+                            .times(gain.weight));
+                }
             }
             return sum;
         }

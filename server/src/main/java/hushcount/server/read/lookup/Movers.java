@@ -17,6 +17,7 @@ import hushcount.server.read.release.Period;
 import hushcount.server.read.release.Release;
 import hushcount.server.read.release.Stop;
 import hushcount.server.read.row.FigureColumns;
+import hushcount.server.read.row.IncidentMarks;
 import hushcount.server.read.row.RowLayout;
 import hushcount.server.read.row.Table;
 import hushcount.server.read.row.WatchCoverage;
@@ -44,11 +45,13 @@ public final class Movers {
     /**
      * @param movement null unless it has a change in both periods
      * @param delayed whether either period is marked so
+     * @param incomplete the same
      */
     private record Mover(
             Supplier<List<? extends @Nullable String>> labels,
             @Nullable Movement movement,
             boolean delayed,
+            boolean incomplete,
             double pValue,
             @Nullable Watches watches) {}
 
@@ -64,12 +67,13 @@ public final class Movers {
     }
 
     /** Like a {@code Sum}, it leaves out keys that are hidden, and is unknown if a listed one lacks a change. */
-    private static final class Sums {
+    private final class Sums {
         final FigureSum earlier = new FigureSum();
         final FigureSum later = new FigureSum();
         final Counted unit;
         boolean lacksChange;
         boolean delayed;
+        boolean incomplete;
 
         Sums(Readings readings, Counted unit, IntStream keys) {
             this.unit = unit;
@@ -85,6 +89,7 @@ public final class Movers {
             Reading before = readings.at(0, key);
             Reading after = readings.at(1, key);
             delayed |= before.delayed() || after.delayed();
+            incomplete = incomplete || marks.stream().anyMatch(period -> period.marksChangeOf(after.key()));
             if (before.change() != null && after.change() != null) {
                 earlier.add(inUnit(before.change()));
                 later.add(inUnit(after.change()));
@@ -100,6 +105,10 @@ public final class Movers {
     private final int since;
     /** None if neither period's days measure delays. */
     private final List<Column> delayColumns;
+    /** None until the cluster has an incident. */
+    private final List<Column> incidentColumns;
+
+    private final List<IncidentMarks> marks;
 
     public Movers(Period earlier, Period later, Editions editions) {
         for (Period period : List.of(earlier, later)) {
@@ -117,6 +126,9 @@ public final class Movers {
         this.editions = editions;
         since = later.coverage().since();
         delayColumns = delaysAsOf() >= 0 ? FigureColumns.DELAY : List.of();
+        incidentColumns = IncidentMarks.areShownBy(later.end()) ? List.of(IncidentMarks.TOTAL) : List.of();
+        marks = List.of(
+                IncidentMarks.at(new Stop(earlier), later.end()), IncidentMarks.at(new Stop(later), later.end()));
     }
 
     public List<Stop> stops() {
@@ -136,6 +148,7 @@ public final class Movers {
                                 labels.stream().map(RowLayout::fieldColumn).toList(),
                                 RowLayout.MOVEMENT,
                                 delayColumns,
+                                incidentColumns,
                                 watchColumns)
                         .flatMap(List::stream)
                         .toList(),
@@ -173,7 +186,7 @@ public final class Movers {
                     Sums sums = new Sums(readings, layout.counted(), group.keys());
                     Watches watches = watched ? watchesOf(keys, group.keys()) : null;
                     return days.stream().anyMatch(shared.daysOf(position))
-                            ? new Mover(group::labels, null, sums.delayed, 1, watches)
+                            ? new Mover(group::labels, null, sums.delayed, sums.incomplete, 1, watches)
                             : mover(group::labels, sums, correlation, watches);
                 })
                 .toList();
@@ -195,11 +208,17 @@ public final class Movers {
             double correlation,
             @Nullable Watches watches) {
         if (sums.lacksChange || sums.later.figures() == 0) {
-            return new Mover(labels, null, sums.delayed, 1, watches);
+            return new Mover(labels, null, sums.delayed, sums.incomplete, 1, watches);
         }
         Movement movement = Movement.between(sums.earlier.total(0), sums.later.total(0), correlation);
-        // A delay can explain a movement of any size.
-        return new Mover(labels, movement, sums.delayed, sums.delayed ? 1 : movement.pValue(), watches);
+        // A delay or a loss can explain a movement of any size.
+        return new Mover(
+                labels,
+                movement,
+                sums.delayed,
+                sums.incomplete,
+                (sums.delayed || sums.incomplete) ? 1 : movement.pValue(),
+                watches);
     }
 
     private static double largestPValueOfAMover(double[] sorted) {
@@ -243,7 +262,7 @@ public final class Movers {
     private @Nullable Object[] cells(Mover mover, boolean moved) {
         List<? extends @Nullable String> labels = mover.labels.get();
         int at = labels.size();
-        int ofWatch = at + RowLayout.MOVEMENT.size() + delayColumns.size();
+        int ofWatch = at + RowLayout.MOVEMENT.size() + delayColumns.size() + incidentColumns.size();
         Watches watches = mover.watches;
         @Nullable Object[] cells = labels.toArray(new Object[ofWatch + (watches == null ? 0 : Watches.COLUMNS.size())]);
         if (watches != null) {
@@ -257,7 +276,7 @@ public final class Movers {
                 Interval interval = Interval.ofRow(movement.size(), movement.stddev());
                 cells[at + 1] = interval.low();
                 cells[at + 2] = interval.high();
-                cells[at + 3] = mover.delayed ? null : moved;
+                cells[at + 3] = (mover.delayed || mover.incomplete) ? null : moved;
             }
             cells[at + 4] = movement.later();
             cells[at + 5] = movement.earlier();
@@ -270,6 +289,9 @@ public final class Movers {
             boolean bothMeasured = earlier.delaysAsOf() >= 0 && later.delaysAsOf() >= 0;
             cells[at + 10] = (mover.delayed || bothMeasured) ? mover.delayed : null;
             cells[at + 11] = delaysAsOf();
+        }
+        if (!incidentColumns.isEmpty()) {
+            cells[ofWatch - 1] = mover.incomplete;
         }
         return cells;
     }

@@ -80,8 +80,9 @@ public final class Period {
         return IntStream.of(Minutes.day(last), Minutes.day(last) + 1)
                 .mapToObj(this::newestOf)
                 .flatMap(Optional::stream)
-                .filter(newest -> measuresDelays(newest) && last + newest.latenessMinutes() >= newest.firstOfDay())
-                .mapToInt(newest -> Math.min(newest.minute(), last + newest.latenessMinutes()))
+                .filter(newest ->
+                        measuresDelays(newest) && last + newest.latenessMinutesOf(last) >= newest.firstOfDay())
+                .mapToInt(newest -> Math.min(newest.minute(), last + newest.latenessMinutesOf(last)))
                 .max()
                 .orElse(last);
     }

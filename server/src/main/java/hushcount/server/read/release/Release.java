@@ -33,10 +33,22 @@ public record Release(View view, View.Published day, int minute) {
         return List.copyOf(byDay.values());
     }
 
-    /** The most minutes after its own in which its day counts an event. */
-    public int latenessMinutes() {
+    /** The most minutes after its own in which this release's day counts an event of that minute. */
+    public int latenessMinutesOf(int ownMinute) {
+        return day.day().lateness().wholeDay() && Minutes.day(ownMinute) == Minutes.day(minute)
+                ? Minutes.PER_DAY
+                : limitMinutes();
+    }
+
+    /** The longest delay of an event that its day has counted so far. */
+    public int longestDelayMinutes() {
+        return Math.max(limitMinutes(), day.day().lateness().wholeDay() ? Minutes.ofDay(minute) : 0);
+    }
+
+    /** The delay that its day accepts of any event, also of yesterday's. */
+    public int limitMinutes() {
         return (int) Math.ceilDiv(
-                day.day().lateness().toMillis(), Duration.ofMinutes(1).toMillis());
+                day.day().lateness().limit().toMillis(), Duration.ofMinutes(1).toMillis());
     }
 
     /** The first published minute of its day. */

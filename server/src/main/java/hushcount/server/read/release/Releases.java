@@ -53,6 +53,12 @@ public final class Releases {
         return view;
     }
 
+    /** See {@link View#embargoMinute}. */
+    public int embargoMinute() {
+        View view = view();
+        return view.embargoMinute(views.clusterTime(view, env), env.currentTimeMillis());
+    }
+
     /** The fields of every retained day's keys. */
     public Set<String> keyFields() {
         Schedule schedule = view().schedule();

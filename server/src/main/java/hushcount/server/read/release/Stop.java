@@ -1,5 +1,6 @@
 package hushcount.server.read.release;
 
+import hushcount.server.view.Incident;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -10,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Stop(Release release, @Nullable Period period) {
     /** Equal for stops at which every key reads the same. Unlike a stop, it does not hold on to a view. */
-    public record Id(List<SpanId> spans, @Nullable Coverage coverage) {}
+    public record Id(List<SpanId> spans, @Nullable Coverage coverage, List<Incident> incidents) {}
 
     public record SpanId(int firstOfDay, @Nullable Integer since, int minute) {}
 
@@ -34,7 +35,8 @@ public record Stop(Release release, @Nullable Period period) {
                                 span.since(),
                                 span.end().minute()))
                         .toList(),
-                coverage());
+                coverage(),
+                release.view().schedule().incidents());
     }
 
     public List<Span> spans() {

@@ -14,6 +14,7 @@ public final class FigureColumns {
     private static final List<Column> COUNT = countColumns("count", "");
     private static final List<Column> ESTIMATE = estimateColumns("");
     private static final List<Column> CHANGE = countColumns("change", "change_");
+    private static final Column CHANGE_LOW = new Column("change_low", Column.Type.INTEGER);
     private static final List<Column> CHANGE_ESTIMATE = estimateColumns("change_");
     private static final List<Column> COVERAGE =
             List.of(new Column("change_since", Column.Type.MINUTE), new Column("missing_minutes", Column.Type.INTEGER));
@@ -23,7 +24,14 @@ public final class FigureColumns {
             List.of(new Column("delayed", Column.Type.FLAG), new Column("delayed_as_of", Column.Type.MINUTE));
 
     static final List<Column> ALL = Stream.of(
-                    COUNT, ESTIMATE, CHANGE, CHANGE_ESTIMATE, COVERAGE, DELAY, WatchCoverage.COLUMNS)
+                    COUNT,
+                    ESTIMATE,
+                    CHANGE,
+                    CHANGE_ESTIMATE,
+                    COVERAGE,
+                    DELAY,
+                    WatchCoverage.COLUMNS,
+                    List.of(IncidentMarks.TOTAL, IncidentMarks.CHANGE))
             .flatMap(List::stream)
             .toList();
 
@@ -31,15 +39,17 @@ public final class FigureColumns {
     private final boolean changes;
     private final boolean delays;
     private final boolean watched;
+    private final boolean incidents;
     private boolean errorParts;
     private final List<Column> columns = new ArrayList<>(COUNT);
 
     /** @param delays whether a day that is read measures them. Earlier days keep the columns that they were published with. */
-    FigureColumns(boolean estimates, boolean changes, boolean delays, boolean watched) {
+    FigureColumns(boolean estimates, boolean changes, boolean delays, boolean watched, boolean incidents) {
         this.estimates = estimates;
         this.changes = changes;
         this.delays = delays;
         this.watched = watched;
+        this.incidents = incidents;
         columns.addAll(estimates ? ESTIMATE : List.of());
         if (changes) {
             columns.addAll(CHANGE);
@@ -48,6 +58,8 @@ public final class FigureColumns {
             columns.addAll(delays ? DELAY : List.of());
         }
         columns.addAll(watched ? WatchCoverage.COLUMNS : List.of());
+        columns.addAll(incidents ? List.of(IncidentMarks.TOTAL) : List.of());
+        columns.addAll(incidents && changes ? List.of(IncidentMarks.CHANGE) : List.of());
     }
 
     /** The columns that either has. */
@@ -56,7 +68,8 @@ public final class FigureColumns {
                 estimates || other.estimates,
                 changes || other.changes,
                 delays || other.delays,
-                watched || other.watched);
+                watched || other.watched,
+                incidents || other.incidents);
     }
 
     /** For sums with a change, which then end with its {@link ErrorParts}. */
@@ -74,6 +87,21 @@ public final class FigureColumns {
 
     void putWatch(@Nullable Object[] cells, int first, WatchCoverage watch) {
         watch.put(cells, first + columns.indexOf(WatchCoverage.COLUMNS.getFirst()));
+        int low = first + columns.indexOf(CHANGE_LOW);
+        if (changes && watch.mayCountTwice() && cells[low] instanceof Long ofSum) {
+            // At worst, every listener is in both days' counts.
+            cells[low] = Math.min(ofSum, Math.ceilDiv(ofSum, 2));
+        }
+    }
+
+    void putIncomplete(@Nullable Object[] cells, int first, boolean total, boolean change) {
+        if (incidents) {
+            int at = first + columns.indexOf(IncidentMarks.TOTAL);
+            cells[at] = total;
+            if (changes) {
+                cells[at + 1] = change;
+            }
+        }
     }
 
     boolean hasErrorParts() {

@@ -63,6 +63,7 @@ public final class RowLayout {
     private final int listedColumn;
     private final int unconfirmedColumn;
     private final Counted counted;
+    private final Map<Integer, IncidentMarks> marksByMinute = new HashMap<>();
 
     /** Null unless a row may be of the watch list, since a layout that is cached must not hold on to a view. */
     private final @Nullable Function<Reading, WatchCoverage> watchOf;
@@ -89,7 +90,11 @@ public final class RowLayout {
                 days.stream().anyMatch(day -> day.parameters().estimation().enabled()),
                 extras.contains(Extra.CHANGE),
                 days.stream().anyMatch(day -> day.parameters().versions().measuresDelays()),
-                keyIndexes.stream().anyMatch(index -> WatchCoverage.isWatchList(shown, index)));
+                keyIndexes.stream().anyMatch(index -> WatchCoverage.isWatchList(shown, index)),
+                days.stream().anyMatch(IncidentMarks::areShownBy));
+        stops.stream()
+                .filter(stop -> IncidentMarks.areShownBy(stop.release()))
+                .forEach(stop -> marksByMinute.put(stop.release().minute(), IncidentMarks.at(stop, shown)));
         watchOf = figures.hasWatch() ? watchAt(stops, shown, editions) : null;
         firstFigureColumn = add(true, figures.columns());
         listedColumn = add(extras.contains(Extra.LISTED), List.of(LISTED));
@@ -141,6 +146,9 @@ public final class RowLayout {
         if (watchOf != null) {
             figures.putWatch(cells, firstFigureColumn, watchOf.apply(reading));
         }
+        IncidentMarks marks = marksByMinute.getOrDefault(reading.minute(), IncidentMarks.NONE);
+        figures.putIncomplete(
+                cells, firstFigureColumn, marks.marksTotalOf(reading.key()), marks.marksChangeOf(reading.key()));
         if (minuteColumn >= 0) {
             cells[minuteColumn] = reading.minute();
         }

@@ -26,10 +26,13 @@ public final class Sum {
     private final Stop stop;
     private final Release shown;
     private final Editions editions;
+    private final IncidentMarks marks;
     private final FigureSum totals = new FigureSum();
     private Changes changes;
     private boolean hasKeys;
     private boolean hidesTotal;
+    private boolean totalIsIncomplete;
+    private boolean changeIsIncomplete;
     private WatchCoverage watch = WatchCoverage.NONE;
 
     /** The keys are in the encoding of the day of {@code shown}. */
@@ -39,6 +42,7 @@ public final class Sum {
         this.figures = figures;
         this.stop = stop;
         changes = new Changes(stop);
+        marks = IncidentMarks.at(stop, shown);
     }
 
     public void add(Reading reading) {
@@ -48,6 +52,8 @@ public final class Sum {
             WatchCoverage own = WatchCoverage.of(reading.key(), shown, stop, editions);
             watch = hasKeys ? watch.with(own) : own;
         }
+        totalIsIncomplete = totalIsIncomplete || marks.marksTotalOf(reading.key());
+        changeIsIncomplete = changeIsIncomplete || marks.marksChangeOf(reading.key());
         hasKeys = true;
     }
 
@@ -97,6 +103,7 @@ public final class Sum {
         if (figures.hasWatch()) {
             figures.putWatch(cells, labels.size(), watch);
         }
+        figures.putIncomplete(cells, labels.size(), totalIsIncomplete, changeIsIncomplete);
         if (figures.hasErrorParts() && change != null) {
             ErrorParts.put(cells, cells.length - 1 - ErrorParts.COLUMNS.size(), change, changes.roundings());
         }

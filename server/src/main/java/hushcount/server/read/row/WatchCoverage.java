@@ -19,16 +19,18 @@ import org.jspecify.annotations.Nullable;
  * @param countedUntil the last minute whose events are in the row; null if no watch has begun
  * @param minutes those of the row's period, or of its day so far, that lie in the watch, on the days whose catalogue had it;
  *     null for a key of another rollup
+ * @param mayCountTwice whether the row adds up both sides of a midnight within one watch, and its interval is to allow for that.
+ *     No day may know who played on the day before.
  */
 public record WatchCoverage(
-        @Nullable Integer countedUntil, @Nullable Long minutes) {
+        @Nullable Integer countedUntil, @Nullable Long minutes, boolean mayCountTwice) {
     public static final List<Column> COLUMNS = List.of(
             new Column("counted_until", Column.Type.MINUTE), new Column("watched_minutes", Column.Type.INTEGER));
 
     /** Movers have it too, for the period that they compare with. */
     public static final Column EARLIER_MINUTES = new Column("earlier_watched_minutes", Column.Type.INTEGER);
 
-    public static final WatchCoverage NONE = new WatchCoverage(null, null);
+    public static final WatchCoverage NONE = new WatchCoverage(null, null, false);
 
     public static boolean isWatchList(Release day, int keyIndex) {
         return day.keys().specs().get(keyIndex).rule().publishing() == Publishing.WATCHED;
@@ -53,7 +55,11 @@ public record WatchCoverage(
                 last = Minutes.firstOf(Minutes.day(span.end().minute())) - 1;
             }
         }
-        return new WatchCoverage(last < first ? null : last, minutes);
+        boolean crossesMidnight = last >= first && minutes > Minutes.ofDay(last) + 1;
+        return new WatchCoverage(
+                last < first ? null : last,
+                minutes,
+                crossesMidnight && stop.release().parameters().versions().allowsForWatchesAcrossMidnight());
     }
 
     /** That of a sum: the latest end and the longest time among its keys. */
@@ -61,7 +67,8 @@ public record WatchCoverage(
         boolean endsLater = other.countedUntil == null || (countedUntil != null && countedUntil > other.countedUntil);
         return new WatchCoverage(
                 endsLater ? countedUntil : other.countedUntil,
-                minutes == null || other.minutes == null ? null : Math.max(minutes, other.minutes));
+                minutes == null || other.minutes == null ? null : Math.max(minutes, other.minutes),
+                mayCountTwice || other.mayCountTwice);
     }
 
     public void put(@Nullable Object[] cells, int first) {

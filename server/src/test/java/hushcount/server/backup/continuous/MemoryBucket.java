@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 
 /** A store's folder that can fail after some requests, and let the write that failed land later. */
 final class MemoryBucket implements Bucket {
@@ -99,6 +100,17 @@ final class MemoryBucket implements Bucket {
     public void deleteAllVersions(String prefix) throws IOException {
         deleteAll(prefix);
         oldVersions.removeIf(name -> name.startsWith(prefix));
+    }
+
+    @Override
+    public int eraseDeleted(String prefix, Predicate<String> isUseless, int most) throws IOException {
+        request();
+        List<String> erased = oldVersions.stream()
+                .filter(name -> name.startsWith(prefix) && !objects.containsKey(name) && isUseless.test(name))
+                .limit(most)
+                .toList();
+        erased.forEach(oldVersions::remove);
+        return erased.size();
     }
 
     @Override

@@ -4,16 +4,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import hushcount.env.Environment;
+import hushcount.fixtures.Eventually;
 import hushcount.formats.Minutes;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.admin.DayBackups;
 import hushcount.server.control.PaperCluster;
 import hushcount.server.control.release.ExpiryGuard;
 import hushcount.server.identity.Genesis;
+import hushcount.server.settings.StoreAddress;
 import hushcount.server.view.Day;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -172,15 +179,118 @@ class StoreCareTest {
 
     @Test
     void anotherFolderMustHaveTheDaysThatHaveLeftTheNodes() throws IOException {
-        first.publishThrough(Minutes.firstOf(DAY + 1));
+        first.publishThrough(Minutes.firstOf(DAY + 3));
         first.backUp();
-        List<Day> days = List.of(first.day(DAY));
+        List<Day> days = List.of(first.day(DAY), first.day(DAY + 1), first.day(DAY + 2));
         MemoryBucket next = new MemoryBucket();
         assertThat(StoreMove.objectionTo(next, days)).isPresent();
+        for (String missed : bucket.namesWith(StoredFile.ARCHIVES)) {
+            next.objects.putAll(bucket.objects);
+            assertThat(StoreMove.objectionTo(next, days)).isEmpty();
+            next.delete(missed);
+            assertThat(StoreMove.objectionTo(next, days)).as(missed).isPresent();
+        }
+    }
+
+    @Test
+    void aMoveIsAskedForAgainUntilTheSearchEndsAndAMendedCopyIsSearchedAgain() throws IOException {
+        first.publishThrough(Minutes.firstOf(DAY + 1));
+        first.backUp();
+        MemoryBucket next = new MemoryBucket();
+        StoreMove move = new StoreMove(Environment.SYSTEM, _ -> next);
+        StoreAddress address = StoreAddress.parse("s3://other?region=north");
+        assertThat(finalAnswerOf(move, address)).hasMessageContaining("lacks " + Minutes.formatDay(DAY));
         next.objects.putAll(bucket.objects);
-        assertThat(StoreMove.objectionTo(next, days)).isEmpty();
-        next.delete(next.namesWith(StoredFile.ARCHIVES).getLast());
-        assertThat(StoreMove.objectionTo(next, days)).isPresent();
+        assertThat(finalAnswerOf(move, address)).isNull();
+        next.objects.clear();
+        assertThat(finalAnswerOf(move, StoreAddress.parse("s3://third?region=north")))
+                .hasMessageContaining("lacks");
+    }
+
+    private @Nullable Throwable finalAnswerOf(StoreMove move, StoreAddress next) {
+        AtomicReference<@Nullable Throwable> answer = new AtomicReference<>();
+        Eventually.await("the search", () -> {
+            answer.set(catchThrowable(() -> move.requireDaysIn(next, List.of(first.day(DAY)))));
+            return !String.valueOf(answer.get()).contains("Ask again");
+        });
+        return answer.get();
+    }
+
+    @Test
+    void aNewStoreIsBackedUpOnlyAsFarAsItHasEveryEarlierDay() throws IOException {
+        first.publishThrough(Minutes.firstOf(DAY + 3));
+        first.backUp();
+        assertThat(first.backedUpMinute()).contains(Minutes.firstOf(DAY + 3));
+
+        // Its plans are there, as in a copy that is still under way.
+        bucket.deleteAll(StoredDay.folderOf(StoredDay.nameOf(first.day(DAY + 1))));
+        first.lackedOf(DAY + 1).add(0);
+        first.nameAnotherStore();
+        assertThat(first.backedUpMinute()).isEmpty();
+        assertThatThrownBy(first::backUp).hasMessageContaining("is not uploaded yet");
+        assertThat(first.backedUpMinute()).contains(Minutes.lastOf(DAY));
+
+        first.lackedOf(DAY + 1).clear();
+        first.backUp();
+        assertThat(first.backedUpMinute()).contains(Minutes.firstOf(DAY + 3));
+    }
+
+    @Test
+    void aDayWhoseEndIsNotStoredYetIsBackedUpAsFarAsItsLastCheckpoint() throws IOException {
+        first.publishThrough(Minutes.firstOf(DAY + 1));
+        first.lackedOf(DAY).add(0);
+        assertThatThrownBy(first::backUp).hasMessageContaining("is not uploaded yet");
+        assertThat(first.backedUpMinute()).contains(PaperCluster.FIRST_MINUTE);
+    }
+
+    @Test
+    void oldMarkersGoOnlyWhereNobodyCouldWantTheObjectBack() throws IOException {
+        List<String> outdone = bucket.namesWith(".open.");
+        List<String> oldMarks = bucket.namesWith(ReleaseMarks.FOLDER);
+        first.publishThrough(first.nextMinute());
+        first.backUp();
+        List<String> lastCopies = List.of(
+                new Checkpoint(first.nextMinute() - 9, "0123456789ab", false).planName(),
+                new Checkpoint(Minutes.lastOf(DAY - 1), "0123456789ab", true).planName());
+        Stream.of(outdone, oldMarks, lastCopies).forEach(bucket.oldVersions::addAll);
+        first.nameAnotherStore();
+        first.backUp();
+        assertThat(bucket.oldVersions).containsExactlyInAnyOrderElementsOf(lastCopies);
+    }
+
+    @Test
+    void aMarkMayBeRepeatedOnlyForTheSameRelease() {
+        int next = first.nextMinute();
+        assertThat(first.mark(2, 7).join()).isEmpty();
+        assertThat(first.mark(2, 7).join()).as("by the next leader").isEmpty();
+        assertThat(first.mark(2, 8).join()).as("with other counts").hasValue(next + 1);
+        assertThat(first.mark(1, 7).join()).as("of fewer minutes").hasValue(next + 1);
+        assertThat(first.mark(3, 7).join()).as("of more minutes").hasValue(next + 1);
+        assertThat(first.mark(2, 7).join()).as("after those were refused").isEmpty();
+    }
+
+    @Test
+    void aClusterThatDoesNotHaveTheFolderLeavesNoMarkAndIsNotHaltedByTheWriters() throws IOException {
+        StoringCluster rehearsal = successorOn(DAY);
+        assertThatThrownBy(rehearsal::backUp).isInstanceOf(FolderClaim.TakenException.class);
+        first.publishThrough(Minutes.lastOf(DAY));
+        assertThat(first.mark(1, 7).join()).isEmpty();
+        Map<String, byte[]> before = Map.copyOf(bucket.objects);
+        assertThat(rehearsal.mark(1, 8).join()).isEmpty();
+        assertThat(bucket.objects).isEqualTo(before);
+    }
+
+    @Test
+    void aMarkFailsIfAnyOfItsRequestsDoes() {
+        List<String> before = bucket.namesWith(ReleaseMarks.FOLDER);
+        for (int answered = 0; answered < 3; answered++) {
+            bucket.failAfter(answered);
+            assertThat(first.mark(1, 7)).isCompletedExceptionally();
+        }
+        assertThat(bucket.namesWith(ReleaseMarks.FOLDER)).isEqualTo(before);
+        bucket.failAfter(3);
+        assertThat(first.mark(1, 7).join()).isEmpty();
+        assertThat(bucket.namesWith(ReleaseMarks.FOLDER)).hasSize(2);
     }
 
     private StoringCluster successorOn(int day) {

@@ -1,14 +1,11 @@
 package hushcount.server.backup.continuous;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import hushcount.fixtures.KnownBug;
 import hushcount.formats.Minutes;
 import hushcount.server.control.PaperCluster;
-import hushcount.server.control.orders.StoreOrders;
 import hushcount.server.control.state.ControllerState;
 import hushcount.server.view.Level;
 import hushcount.server.view.Progress;
@@ -22,7 +19,6 @@ import org.junit.jupiter.api.Test;
 class StoreUpgradeTest {
     private static final int DAY = Minutes.day(PaperCluster.FIRST_MINUTE);
 
-    private final Random names = new Random(2);
     private final MemoryBucket bucket = new MemoryBucket();
     private final StoringCluster cluster =
             new StoringCluster(StoringCluster.genesis("live", 2), PaperCluster.FIRST_MINUTE, bucket, new Random(1));
@@ -35,17 +31,11 @@ class StoreUpgradeTest {
     }
 
     @Test
-    void aClusterThatIsPutBackPastItsUpgradeIsToldToFinalizeAgain() throws IOException {
+    void aClusterThatIsPutBackPastItsUpgradeMustTakeTheFolderOver() throws IOException {
         ControllerState snapshot = cluster.paper.state;
         finalizeUpgrade();
         cluster.backUp();
         cluster.paper.state = snapshot;
-        assertThatThrownBy(cluster::takeOver).hasMessageContaining("has finalized its upgrade");
-        assertThatThrownBy(cluster::backUp)
-                .isInstanceOf(FolderClaim.TakenException.class)
-                .as("the advice while a takeover is refused")
-                .hasMessageContaining("finalize");
-
         finalizeUpgrade();
         assertThatThrownBy(cluster::backUp)
                 .as("finalizing is no takeover")
@@ -54,16 +44,25 @@ class StoreUpgradeTest {
     }
 
     @Test
-    void aClusterThatFinalizesOnAnAbandonedDayKeepsItsFolder() throws IOException {
+    void aClusterThatIsUpgradedKeepsItsFolder() throws IOException {
+        finalizeUpgrade();
+        storeThrough(PaperCluster.FIRST_MINUTE + 1);
+        assertThat(bucket.namesWith("writers/")).hasSize(1);
+    }
+
+    /** Nothing tells it from a trial. */
+    @Test
+    void oneThatIsUpgradedOnAnAbandonedDayIsToldToTakeItOver() throws IOException {
         cluster.abandon(DAY);
         cluster.backUp();
         finalizeUpgrade();
         cluster.publishThrough(Minutes.firstOf(DAY + 1));
-        assertThatCode(cluster::backUp).doesNotThrowAnyException();
+        assertThatThrownBy(cluster::backUp).hasMessageContaining("take-over-store");
+        cluster.takeOver();
+        assertThat(cluster.backedUpMinute()).contains(Minutes.firstOf(DAY + 1));
     }
 
     @Test
-    @KnownBug(ids = "H560", shownBy = "claims of a trial")
     void aTrialOnCopiesThatIsFinalizedLeavesTheLiveFolderAlone() throws IOException {
         ControllerState copy = cluster.paper.state;
         storeThrough(PaperCluster.FIRST_MINUTE + 5);
@@ -98,7 +97,6 @@ class StoreUpgradeTest {
 
     private void finalizeUpgrade() {
         moveTo(Level.at(5));
-        cluster.paper.commit(new StoreOrders(cluster.paper.state, cluster.paper.nodeReports).keepFolder(() -> names));
     }
 
     private void moveTo(Level level) {

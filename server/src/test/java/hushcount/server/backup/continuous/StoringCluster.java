@@ -25,6 +25,7 @@ import hushcount.server.settings.Settings;
 import hushcount.server.settings.SettingsToml;
 import hushcount.server.settings.StoreAddress;
 import hushcount.server.view.Day;
+import hushcount.server.view.Publication;
 import hushcount.server.view.View;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -36,6 +37,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
@@ -55,8 +57,9 @@ final class StoringCluster {
     private final ReleaseMarks marks;
     private StoreAddress address = ADDRESS;
     private final DayUpload uploads = new DayUpload(this::upload, day -> Json.write(new ClosedDay(day)));
-    final ClosedDays closedDays =
-            new ClosedDays(uploads, (_, day, offloaded) -> change(day.number(), now -> now.withOffloaded(offloaded)));
+    final BackupReach reach = new BackupReach();
+    final ClosedDays closedDays = new ClosedDays(
+            uploads, (_, day, offloaded) -> change(day.number(), now -> now.withOffloaded(offloaded)), reach);
 
     /** By day, the shards of which the nodes have no file. */
     private final Map<Integer, Set<Integer>> lacked = new HashMap<>();
@@ -138,13 +141,29 @@ final class StoringCluster {
                 ExpiryGuard.waits(paper.state),
                 bucket);
         new FolderClaim(genesis.clusterId(), marks).require(round);
-        marks.record(bucket, view().progress().settledMinute());
+        marks.tidyUp(bucket, view());
         Optional<View.Published> open = view().newestOf(Minutes.day(nextMinute()))
                 .filter(newest -> !newest.day().closed());
         if (open.isPresent()) {
             uploads.storeOpen(round, open.get().day(), open.get().proof());
+            reach.noteWhole(
+                    round,
+                    new StoredDay(bucket, open.get().day())
+                            .checkpointAt(open.get().proof()));
         }
+        List.of(BackupReach.Part.values()).forEach(part -> reach.noteStored(round, part));
         closedDays.bringUpToDate(round);
+    }
+
+    /** Sends the mark of a release of so many minutes, as if the controller had agreed on it. */
+    CompletableFuture<OptionalInt> mark(int minutes, long digest) {
+        Publication release = new Publication(nextMinute() + minutes - 1, Collections.nCopies(SHARDS, digest));
+        return new ReleaseMarker(Runnable::run, _ -> bucket, new FolderClaim(genesis.clusterId(), marks), marks)
+                .mark(paper.state.with(view().progress().withAgreed(release)).view());
+    }
+
+    Optional<Integer> backedUpMinute() {
+        return reach.minuteIn(address, view().schedule());
     }
 
     void takeOver() throws IOException {

@@ -25,6 +25,7 @@ import hushcount.server.read.release.Releases;
 import hushcount.server.settings.Settings;
 import hushcount.server.settings.SettingsToml;
 import hushcount.server.view.Day;
+import hushcount.server.view.Incident;
 import hushcount.server.view.Progress;
 import hushcount.server.view.Roster;
 import hushcount.server.view.StagedViews;
@@ -49,6 +50,17 @@ class ControllerBackupTest {
     private final List<Token> firstTokens = cluster.state.topology().tokens();
     private long now = START;
     private boolean awaitsStore;
+
+    @Test
+    void incidentsComeBack() {
+        Incident incident = new Incident(100, 200, Map.of());
+        cluster.order(new AdminRequest.AddIncident(incident));
+        ControllerBackup backup = backUp();
+        cluster.order(new AdminRequest.RemoveIncident(incident));
+
+        restore(backup);
+        assertThat(cluster.state.schedule().incidents()).containsExactly(incident);
+    }
 
     @Test
     void aRecreatedClusterGetsItsSettingsTokensAndAuditLogBack() {
@@ -609,7 +621,7 @@ class ControllerBackupTest {
     }
 
     private void abandonNaming(int day) {
-        cluster.report((_, _) -> List.of());
+        cluster.waitOutARestart();
         cluster.order(new AdminRequest.AbandonDay(LocalDate.ofEpochDay(DAY + day)), now, true);
     }
 

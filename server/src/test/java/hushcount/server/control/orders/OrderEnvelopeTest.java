@@ -8,12 +8,10 @@ import hushcount.server.admin.AdminRequest;
 import hushcount.server.admin.Ticket;
 import hushcount.server.control.PaperCluster;
 import hushcount.server.control.release.Calendar;
-import hushcount.server.control.state.Change;
 import hushcount.server.control.state.ControllerState;
 import hushcount.server.identity.Role;
 import hushcount.server.identity.Token;
 import hushcount.server.settings.SettingsToml;
-import hushcount.server.view.Level;
 import hushcount.server.view.Progress;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -131,19 +129,6 @@ class OrderEnvelopeTest {
         cluster.state =
                 Calendar.noticeRollback(copy, PaperCluster.FIRST_MINUTE, 0).orElseThrow();
         assertThat(deliver(raise).status()).isEqualTo(Ticket.STALE);
-    }
-
-    @Test
-    void nothingNewIsWrittenWhileRelease4MayRun() {
-        cluster.commit(cluster.state.withNext(cluster.state.topology().roster().with(Level.FIRST)));
-        deliver(order(new AdminRequest.CreateToken(Token.of("visitor", Role.OPERATOR, "v"))));
-        ControllerState before = cluster.state;
-        Record revoke = order(new AdminRequest.RevokeToken("visitor"));
-
-        assertThat(deliver(revoke).status()).isEqualTo(200);
-        assertThat(Json.MAPPER.writeValueAsString(
-                        List.of(revoke, cluster.state, Change.between(before, cluster.state, null))))
-                .doesNotContain("ticket", "receipt", "\"revoked\"");
     }
 
     private Ticket ticket() {

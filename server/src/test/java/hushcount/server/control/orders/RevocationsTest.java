@@ -27,6 +27,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.node.ObjectNode;
 
 class RevocationsTest {
     private static final long NOW = PaperCluster.START.toEpochMilli();
@@ -80,8 +81,11 @@ class RevocationsTest {
     @ParameterizedTest
     @ValueSource(ints = {4, 5})
     void revokingFitsTheLogAfterManyLargeTokens(int level) {
-        setLevel(level);
-        cluster.state = new Revocations(cluster.state).add(tokens(1000, LARGE), List.of());
+        if (level == 4) {
+            listAsRelease4Did(tokens(1000, LARGE));
+        } else {
+            cluster.state = new Revocations(cluster.state).add(tokens(1000, LARGE), List.of());
+        }
         Token last = create("last", LARGE);
         ControllerState before = cluster.state;
         revoke(last);
@@ -152,7 +156,7 @@ class RevocationsTest {
     void aSecretThatRelease4GaveAnotherScopeOutlastsTheUpgrade() {
         setLevel(4);
         Token rescoped = create("label", LARGE);
-        cluster.commit(new Revocations(cluster.state).add(List.of(rescoped.granted(Grant.USUAL)), List.of()));
+        listAsRelease4Did(List.of(rescoped.granted(Grant.USUAL)));
         ControllerBackup backup = backUp();
         setLevel(5);
         revoke(create("other", Grant.USUAL));
@@ -191,7 +195,20 @@ class RevocationsTest {
     }
 
     private void revoke(Token token) {
-        cluster.order(new AdminRequest.RevokeToken(token.name()));
+        if (cluster.state.topology().roster().level().predatesRelease5()) {
+            List<Token> left = new ArrayList<>(cluster.state.topology().tokens());
+            left.remove(token);
+            cluster.commit(cluster.state.with(cluster.state.topology().withTokens(left)));
+            listAsRelease4Did(List.of(token));
+        } else {
+            cluster.order(new AdminRequest.RevokeToken(token.name()));
+        }
+    }
+
+    private void listAsRelease4Did(List<Token> revoked) {
+        List<Token> all = new ArrayList<>(cluster.state.policy().revokedTokens());
+        all.addAll(revoked);
+        cluster.state = cluster.state.with(cluster.state.policy().withRevokedTokens(all));
     }
 
     private void setLevel(int level) {
@@ -199,7 +216,14 @@ class RevocationsTest {
     }
 
     private ControllerBackup backUp() {
-        return Json.read(Json.write(ControllerBackup.of(cluster.state, genesis, NOW)), ControllerBackup.class);
+        ObjectNode backup = Json.MAPPER.valueToTree(ControllerBackup.of(cluster.state, genesis, NOW));
+        if (cluster.state.topology().roster().level().predatesRelease5()) {
+            backup.set("revoked", Json.MAPPER.valueToTree(cluster.state.revoked()));
+            backup.set(
+                    "revokedTokens",
+                    Json.MAPPER.valueToTree(cluster.state.policy().revokedTokens()));
+        }
+        return Json.read(Json.write(backup), ControllerBackup.class);
     }
 
     /** As the leader does it. */

@@ -3,7 +3,7 @@ package hushcount.server.control.orders;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import hushcount.fixtures.KnownBug;
+import hushcount.formats.Json;
 import hushcount.formats.Minutes;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.control.PaperCluster;
@@ -21,6 +21,7 @@ import hushcount.server.view.Progress;
 import hushcount.server.view.StoreWriter;
 import hushcount.server.view.View;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
@@ -29,6 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.node.ObjectNode;
 
 class StoreOrdersTest {
     private static final int FIRST = PaperCluster.FIRST_MINUTE;
@@ -81,12 +83,36 @@ class StoreOrdersTest {
         assertThatThrownBy(() -> apply("")).hasMessageContaining("Ask again");
         cluster.lacking.add(5);
         cluster.report((_, _) -> List.of());
-        assertThatThrownBy(() -> apply("")).hasMessageContaining("some days of counter 5");
+        assertThatThrownBy(() -> apply("")).hasMessageContaining("may have all of 2026-03-05");
 
         cluster.lacking.clear();
         cluster.report((_, _) -> List.of());
         apply("");
         assertThat(cluster.state.schedule().store()).isNull();
+    }
+
+    @Test
+    void anotherStoreMustHaveADayUntilTheNodesHaveReportedItBack() {
+        publish(60);
+        cluster.commit(
+                orders().offload(new Protocol.Offload(cluster.state.schedule().version(), Set.of(DAY)))
+                        .next());
+        apply(STORE);
+        assertThatThrownBy(this::daysThatAMoveRequires).hasMessageContaining("Ask again");
+        cluster.lacking.add(5);
+        cluster.report((_, _) -> List.of());
+        assertThat(daysThatAMoveRequires()).containsExactly(DAY);
+
+        cluster.lacking.clear();
+        cluster.report((_, _) -> List.of());
+        assertThat(daysThatAMoveRequires()).isEmpty();
+    }
+
+    private List<Integer> daysThatAMoveRequires() {
+        List<Day> required = new ArrayList<>();
+        orders().requireMoveKeepsEveryDay(
+                        SettingsToml.parse(STORE.replace("counts", "other")), (_, days) -> required.addAll(days));
+        return required.stream().map(Day::number).toList();
     }
 
     @Test
@@ -138,7 +164,6 @@ class StoreOrdersTest {
     }
 
     @Test
-    @KnownBug(ids = "O557", shownBy = "the newest release")
     void anEndThatComesBackIsTheNewestReleaseAgain() {
         publish(2);
         ClosedDay stored = checkpoint();
@@ -174,8 +199,11 @@ class StoreOrdersTest {
                 copy.topology().tokens(),
                 PaperCluster.START.toEpochMilli());
         ControllerState changed = copy.with(copy.policy().with(SettingsToml.parse(newerSettings), later));
-        return ControllerBackup.of(at(ofBackup, changed), genesis, later.toEpochMilli())
-                .restoreInto(copy, later.toEpochMilli(), null);
+        ObjectNode backup = Json.MAPPER.valueToTree(ControllerBackup.of(changed, genesis, later.toEpochMilli()));
+        if (ofBackup.predatesRelease5()) {
+            assertThat(backup.remove("formerRetention")).isNotNull();
+        }
+        return Json.read(Json.write(backup), ControllerBackup.class).restoreInto(copy, later.toEpochMilli(), null);
     }
 
     @Test
@@ -207,7 +235,7 @@ class StoreOrdersTest {
     }
 
     @Test
-    void noWriterIsLoggedWhileRelease4MayRun() {
+    void noWriterIsNamedBeforeTheStepFromLevel4() {
         cluster.state = cluster.state.withNext(cluster.state.topology().roster().with(Level.FIRST));
         assertThat(orders().nameWriter(Random::new)).isEmpty();
     }

@@ -11,7 +11,6 @@ import hushcount.server.control.status.Diagnosis;
 import hushcount.server.settings.Settings;
 import hushcount.server.view.Level;
 import hushcount.wire.Program;
-import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -64,27 +63,16 @@ class UpgradeTest {
     }
 
     @Test
-    void theViewShowsAChangedLatenessOnlyOnceRelease4IsShutOut() {
+    void aClusterOfAnOlderReleaseRisesUnaskedToTheOldestLevel() {
         cluster.state = cluster.state.withNext(cluster.state.topology().roster().with(Level.FIRST));
-        Duration raised = Duration.ofHours(6);
-        cluster.order(new AdminRequest.ApplyConfig(new Settings(Settings.DEFAULT.privacy(), raised, Duration.ZERO, 0)));
-        assertThat(cluster.state.schedule().lateness()).isNull();
+        int oldest = Program.LEVELS.oldest();
+        run(NODES, Level.FIRST.current());
+        run(List.of("n1", "n2"), oldest);
+        assertThat(afterReports()).isEqualTo(Level.FIRST);
 
-        cluster.settle();
-        finalizeUpgrade();
-        assertThat(afterReports().admitsRelease4()).isFalse();
-        assertThat(cluster.state.schedule().latenessOfUnplannedDays()).contains(raised);
-    }
-
-    @Test
-    void settingsNameNoEstimatorThatRelease4LacksUntilItIsShutOut() {
-        cluster.state = cluster.state.withNext(cluster.state.topology().roster().with(Level.FIRST));
-        cluster.order(new AdminRequest.ApplyConfig(Settings.DEFAULT));
-        assertThat(cluster.state.policy().settings().privacy().versions()).isEqualTo(new RuleVersions(3, 4));
-
-        cluster.settle();
-        finalizeUpgrade();
-        assertThat(afterReports().rules().allowsForAlbums()).isTrue();
+        run(NODES, oldest);
+        assertThat(afterReports()).isEqualTo(Level.at(oldest));
+        assertThat(afterReports()).isEqualTo(Level.at(oldest));
     }
 
     @Test

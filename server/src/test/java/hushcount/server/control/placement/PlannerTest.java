@@ -83,6 +83,7 @@ class PlannerTest {
     void noSplitIsOrderedOnAnAbandonedDaySinceNoMinuteEnds() {
         PaperCluster cluster = new PaperCluster(3, 0);
         cluster.plan();
+        cluster.waitOutARestart();
         cluster.order(
                 new AdminRequest.AbandonDay(LocalDate.parse("2026-03-05")), PaperCluster.START.toEpochMilli(), true);
         cluster.order(new AdminRequest.AddNode(PaperCluster.node(3, 0)));

@@ -15,8 +15,10 @@ import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
-/** The orders that drop a shard's copies wait until nodes that are merely cut off have stopped acknowledging. */
+/** The orders that drop a shard's copies act only while they are needed, and once cut-off nodes have stopped acknowledging. */
 class WritingOffTest {
+    private static final LocalDate TODAY = LocalDate.parse("2026-03-05");
+
     private final PaperCluster cluster = new PaperCluster(7, 0);
     private final LedgerShard shard = cluster.state.topology().ledgers().getFirst();
     private final List<String> members = shard.placement().members();
@@ -28,7 +30,50 @@ class WritingOffTest {
 
     @Test
     void abandonDayWaitsOutTheLease() {
-        assertWaits(new AdminRequest.AbandonDay(LocalDate.parse("2026-03-05")));
+        assertWaits(new AdminRequest.AbandonDay(TODAY));
+    }
+
+    @Test
+    void abandonDayWaitsForOneSilentNodeToo() {
+        cluster.waitOutARestart();
+        cluster.down.add(members.getFirst());
+        pass(5);
+        assertThatThrownBy(() -> give(new AdminRequest.AbandonDay(TODAY)))
+                .hasMessageContaining("may still be acknowledging");
+    }
+
+    @Test
+    void theReturnOfTheNodesLetsNeitherOrderThrough() {
+        List<String> two = members.subList(0, 2);
+        cluster.down.addAll(two);
+        cluster.waitUntilGone();
+        cluster.down.clear();
+        cluster.restarted = true;
+        pass(1);
+        assertRefused(503, new AdminRequest.DeclareLost(shard.id(), members.get(2)));
+        assertRefused(503, new AdminRequest.AbandonDay(TODAY));
+
+        cluster.waitUntilGone();
+        assertRefused(409, new AdminRequest.DeclareLost(shard.id(), members.get(2)));
+        assertRefused(409, new AdminRequest.AbandonDay(TODAY, two, false));
+        assertRefused(409, new AdminRequest.AbandonDay(TODAY, List.of(), true));
+        give(new AdminRequest.AbandonDay(TODAY));
+    }
+
+    @Test
+    void copiesThatStayInTroubleAreWrittenOffUnlessTheOrderTookTheirNodesForGone() {
+        List<String> two = members.subList(0, 2);
+        cluster.disproven.addAll(two);
+        cluster.waitUntilGone();
+        assertRefused(409, new AdminRequest.DeclareLost(shard.id(), members.get(2), two));
+        give(new AdminRequest.DeclareLost(shard.id(), members.get(2)));
+        assertThat(cluster.state.topology().ledgers()).doesNotContain(shard);
+    }
+
+    private void assertRefused(int status, AdminRequest order) {
+        assertThatThrownBy(() -> give(order))
+                .isInstanceOfSatisfying(
+                        Refusal.class, refusal -> assertThat(refusal.status()).isEqualTo(status));
     }
 
     @Test

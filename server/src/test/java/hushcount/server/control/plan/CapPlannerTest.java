@@ -17,9 +17,9 @@ import hushcount.server.control.release.Agreement;
 import hushcount.server.counter.query.CounterReader;
 import hushcount.server.counter.query.KeyCounts;
 import hushcount.server.ledger.ListenerSize;
+import hushcount.server.settings.Lateness;
 import hushcount.server.settings.Settings;
 import hushcount.server.settings.SettingsToml;
-import hushcount.server.view.Level;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
@@ -126,10 +126,8 @@ class CapPlannerTest {
         assertThat(afterSeconds(11)).isPresent();
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {4, 5})
-    void aSpacedRollupInheritsNoMorePerKeyThanItsRuleAllows(int level) {
-        cluster.state = cluster.state.withNext(cluster.state.topology().roster().with(Level.at(level)));
+    @Test
+    void aSpacedRollupInheritsNoMorePerKeyThanItsRuleAllows() {
         cluster.order(new AdminRequest.ApplyConfig(SettingsToml.parse("""
                 caps.expected_events = 3000
                 rollups = [{key = ["track"], share = 0.2, repeats = "spaced"}]""")));
@@ -139,7 +137,7 @@ class CapPlannerTest {
 
         assertThat(day.caps().perKey()).isGreaterThan(Caps.MAX_PER_KEY_SPACED);
         assertThat(day.capsOf(1).perKey()).isEqualTo(Caps.MAX_PER_KEY_SPACED);
-        assertThat(day.rollups().getFirst().caps().perKey()).isEqualTo(level == 4 ? Caps.MAX_PER_KEY_SPACED : null);
+        assertThat(day.rollups().getFirst().caps().perKey()).isNull();
     }
 
     @Test
@@ -200,7 +198,8 @@ class CapPlannerTest {
     void theCapsAreWhatTheNodesConfiguredMemoryHolds(int latenessHours) {
         long listeners = 600_000;
         Duration lateness = Duration.ofHours(latenessHours);
-        cluster.order(new AdminRequest.ApplyConfig(new Settings(Parameters.DEFAULT, lateness, Duration.ZERO, 0)));
+        cluster.order(new AdminRequest.ApplyConfig(
+                new Settings(Parameters.DEFAULT, Lateness.of(lateness), Duration.ZERO, 0)));
         publish(Activity.MINUTE + 1);
         assertThat(afterSeconds(0)).isEmpty();
 

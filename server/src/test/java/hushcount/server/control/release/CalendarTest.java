@@ -20,6 +20,7 @@ import hushcount.server.control.state.Change;
 import hushcount.server.control.state.ControllerState;
 import hushcount.server.control.status.Diagnosis;
 import hushcount.server.identity.NodeAddress;
+import hushcount.server.settings.Lateness;
 import hushcount.server.settings.Settings;
 import hushcount.server.view.Day;
 import hushcount.server.view.LedgerShard;
@@ -155,8 +156,8 @@ class CalendarTest {
 
     @Test
     void newSettingsWaitForTheFirstUnfrozenDayAndRetentionDropsSecrets() {
-        Settings changed =
-                new Settings(Settings.DEFAULT.privacy().withEpsilon(1), Duration.ofHours(2), Duration.ZERO, 1);
+        Settings changed = new Settings(
+                Settings.DEFAULT.privacy().withEpsilon(1), Lateness.of(Duration.ofHours(2)), Duration.ZERO, 1);
         cluster.order(new AdminRequest.ApplyConfig(changed));
         cluster.freeze(PaperCluster.START.plus(Duration.ofDays(1)).toEpochMilli());
         assertThat(cluster.state.schedule().days())
@@ -311,7 +312,7 @@ class CalendarTest {
                 Calendar.noticeRollback(midDay, FIRST_MINUTE + 59, 0).orElseThrow(), day, nodes);
         Day other = new Day(
                 new DayPlan(day, backup.day().plan().calibration(), new DaySecret("0".repeat(64))),
-                Duration.ZERO,
+                Lateness.of(Duration.ZERO),
                 Duration.ZERO,
                 true,
                 backup.day().closing());

@@ -16,6 +16,7 @@ import hushcount.server.control.orders.ClosedDay;
 import hushcount.server.control.state.ControllerState;
 import hushcount.server.control.state.ViewPatch;
 import hushcount.server.peer.Peers;
+import hushcount.server.settings.Lateness;
 import hushcount.server.view.Day;
 import hushcount.server.view.Publication;
 import hushcount.server.view.Schedule;
@@ -33,7 +34,7 @@ class FirstMinutesTest implements Peers {
                     DAY,
                     Calibration.of(Parameters.DEFAULT.withVersions(new RuleVersions(2, 2))),
                     new DaySecret("0".repeat(64))),
-            Duration.ZERO,
+            Lateness.of(Duration.ZERO),
             Duration.ZERO,
             false,
             null);

@@ -78,7 +78,7 @@ class RetentionTest {
     }
 
     private void abandon(int day, int atMinute) {
-        cluster.report((_, _) -> List.of());
+        cluster.waitOutARestart();
         cluster.order(
                 new AdminRequest.AbandonDay(LocalDate.ofEpochDay(FIRST_DAY + day)),
                 Minutes.startMillis(atMinute),

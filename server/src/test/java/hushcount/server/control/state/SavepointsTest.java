@@ -10,6 +10,7 @@ import hushcount.server.control.PaperCluster;
 import hushcount.server.control.release.Agreement.Claim;
 import hushcount.server.control.release.Calendar;
 import hushcount.server.control.release.CutOffEnds;
+import hushcount.server.view.RealTime;
 import hushcount.server.view.View;
 import hushcount.server.view.View.Unreadable;
 import java.time.LocalDate;
@@ -73,6 +74,32 @@ class SavepointsTest {
         assertThat(standing(FIRST_MINUTE + 30))
                 .as("the last release, once its nodes are back")
                 .isInstanceOf(View.Published.class);
+        assertThat(cluster.state.view().latestKnown()).isTrue();
+        assertThat(cluster.state.view().newestDayInDoubt()).isEmpty();
+    }
+
+    @Test
+    void aReleaseThatWasCutOffIsNotCalledUnpublishedUntilItIsGivenUpForGood() {
+        abandonAfter(FIRST_MINUTE + 30, 1, TWO);
+        assertThat(standing(FIRST_MINUTE + 30)).isEqualTo(View.Unreadable.UNKNOWN);
+        assertThat(standing(FIRST_MINUTE + 31)).isEqualTo(View.Unreadable.ABANDONED);
+        assertThat(cluster.state.view().newestDayInDoubt()).contains(Minutes.day(FIRST_MINUTE));
+
+        cluster.order(new AdminRequest.GiveUpDays());
+        assertThat(standing(FIRST_MINUTE + 30)).isEqualTo(View.Unreadable.ABANDONED);
+        assertThat(cluster.state.schedule().cutOffEnds()).isEmpty();
+    }
+
+    @Test
+    void anAbandonmentEndsNoEmbargoBeforeItsTime() {
+        abandonAfter(FIRST_MINUTE + 30, 0, TWO);
+        View view = cluster.state.view();
+        int midnight = view.progress().nextMinute();
+        long fastClock = Minutes.startMillis(midnight + 600);
+        assertThat(view.embargoMinute(RealTime.at(Minutes.startMillis(FIRST_MINUTE + 40)), fastClock))
+                .isEqualTo(FIRST_MINUTE + 40);
+        assertThat(view.embargoMinute(RealTime.UNKNOWN, fastClock)).isEqualTo(FIRST_MINUTE + 31);
+        assertThat(view.embargoMinute(RealTime.at(fastClock), fastClock)).isEqualTo(midnight);
     }
 
     private void abandonAfter(int last, int unsavedMinutes, List<String> lost) {

@@ -6,6 +6,7 @@ import hushcount.formats.Minutes;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.DayPlan;
 import hushcount.privacy.DaySecret;
+import hushcount.server.settings.Lateness;
 import hushcount.server.settings.Settings;
 import hushcount.server.view.Day;
 import hushcount.server.view.LostDays;
@@ -40,7 +41,7 @@ class ShardDirectoryTest {
         ShardDirectory shard = new ShardDirectory(Files.createDirectory(root.resolve("0")));
         Files.createFile(shard.archive(12));
         DayPlan plan = new DayPlan(12, Calibration.of(Settings.DEFAULT.privacy()), new DaySecret("0".repeat(64)));
-        Day day = new Day(plan, Duration.ZERO, Duration.ZERO, 0, 1, 0, 0, false, null, List.of());
+        Day day = new Day(plan, Lateness.of(Duration.ZERO), Duration.ZERO, 0, 1, 0, 0, false, null, List.of());
         Schedule closed =
                 lacking(12, 0).withDays(0, List.of(day.closedWith(new Publication(Minutes.lastOf(12), List.of(0L)))));
 

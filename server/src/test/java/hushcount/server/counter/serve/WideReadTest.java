@@ -24,6 +24,7 @@ import hushcount.server.counter.query.UnavailableException;
 import hushcount.server.identity.Genesis;
 import hushcount.server.identity.Genesis.HashKey;
 import hushcount.server.peer.Peers;
+import hushcount.server.settings.Lateness;
 import hushcount.server.settings.Settings;
 import hushcount.server.view.Day;
 import hushcount.server.view.Origin;
@@ -70,7 +71,7 @@ class WideReadTest implements Peers {
     private final Published day = new Published(
             new Day(
                     new DayPlan(0, Calibration.of(Parameters.DEFAULT), new DaySecret("1".repeat(64))),
-                    Duration.ZERO,
+                    Lateness.of(Duration.ZERO),
                     Duration.ZERO,
                     false,
                     null),

@@ -98,6 +98,18 @@ class PlacementReconcilerTest {
         assertThat(a.canRelieve("c", SHARD, 100).join()).isTrue();
     }
 
+    /** A node whose host takes most of its core seems to have time to spare, so slow nodes would pass their leads round. */
+    @Test
+    void aNodeThatHasJustGivenUpALeadRelievesNoOtherOfItsOnlyOne() {
+        c.relieved();
+        loads.put("c", new LeadLoad(0, 3, 0.3));
+        clock.nanos = Duration.ofSeconds(15).toNanos();
+        assertThat(a.canRelieve("c", SHARD, 100).join()).isFalse();
+
+        clock.nanos = Duration.ofSeconds(31).toNanos();
+        assertThat(a.canRelieve("c", SHARD, 100).join()).isTrue();
+    }
+
     @Test
     void aNodeTakesOneLeadAtATime() {
         var other = new LedgerShard(2, HashRange.ALL, Placement.on(NODES), 0, 0, null);

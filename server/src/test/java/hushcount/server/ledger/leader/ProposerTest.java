@@ -134,7 +134,7 @@ class ProposerTest {
 
     @Test
     void oneListenersFloodLeavesRoomForEveryoneElse() {
-        Backlog backlog = new Backlog();
+        Backlog backlog = new Backlog(() -> Backlog.MOST_BYTES);
         EventBatch flood = batch(10_000, _ -> 0);
         for (int part = 0; part < 100; part++) {
             backlog.offer(flood, 0);
@@ -158,7 +158,7 @@ class ProposerTest {
 
     @Test
     void aQueueThatHardlyMovesRefusesAtOnceHoweverShortItIs() {
-        Backlog backlog = new Backlog();
+        Backlog backlog = new Backlog(() -> Backlog.MOST_BYTES);
         EventBatch small = batch(1, user -> user);
         backlog.offer(small, 0);
 
@@ -170,7 +170,7 @@ class ProposerTest {
 
     @Test
     void aLightPartGetsPastOtherProducersBacklogs() {
-        Backlog backlog = new Backlog();
+        Backlog backlog = new Backlog(() -> Backlog.MOST_BYTES);
         for (int producer = 0; producer < 4; producer++) {
             backlog.offer(batch(5_000, user -> user), 0);
         }

@@ -22,6 +22,7 @@ class SlowFollowersTest {
     private long loggedBytes;
     private long doneBytes;
     private boolean isSilent;
+    private boolean canBeReplaced;
 
     @ParameterizedTest
     @CsvSource({"0.05, 1", "0.05, 2", "0.1, 0.3", "0.5, 1", "0.9, 1", "1, 2", "1, 8", "5, 100"})
@@ -55,6 +56,36 @@ class SlowFollowersTest {
         run(22, speed);
         assertThat(run(60, speed)).isOne();
         assertThat(followers.laggards()).containsExactly("slow");
+    }
+
+    @ParameterizedTest
+    @ValueSource(doubles = {0, 0.05, 0.5})
+    void oneThatAnotherNodeCanReplaceIsNamedAndSlowsNobody(double speed) {
+        canBeReplaced = true;
+        assertThat(run(20, speed)).isOne();
+        assertThat(followers.laggards()).containsExactly("slow");
+        assertThat(run(300, speed)).isOne();
+        assertThat(followers.laggards()).containsExactly("slow");
+    }
+
+    @Test
+    void oneThatHasRestartedSlowsNobodyWhileItWarmsUp() {
+        run(10, 3);
+        isSilent = true;
+        run(8, 0);
+        isSilent = false;
+        assertThat(run(40, 0.5)).isOne();
+        assertThat(run(100, 2)).isOne();
+        assertThat(followers.laggards()).isEmpty();
+    }
+
+    @Test
+    void oneThatStaysSlowAfterItsRestartSetsThePaceInTheEnd() {
+        isSilent = true;
+        run(8, 0);
+        isSilent = false;
+        run(65, 0.5);
+        assertThat(run(60, 0.5)).isLessThan(0.5);
     }
 
     @Test
@@ -117,7 +148,8 @@ class SlowFollowersTest {
                                 ? Map.of("prompt", new FollowerLag(loggedBytes, 0))
                                 : Map.of(
                                         "slow", new FollowerLag(doneBytes, loggedBytes - doneBytes),
-                                        "prompt", new FollowerLag(loggedBytes, 0)));
+                                        "prompt", new FollowerLag(loggedBytes, 0)),
+                        canBeReplaced);
             }
             if (followers.admit(BATCH_BYTES)) {
                 admitted++;

@@ -87,11 +87,12 @@ final class Workload {
         return Minutes.day(Minutes.of(timeMillis - LATENESS_MILLIS));
     }
 
-    /** Today's and tomorrow's. */
+    /** Today's and tomorrow's. Two days in three accept their own events all day. */
     List<DayRules> rules() {
         int today = Minutes.day(Minutes.of(timeMillis));
         return IntStream.of(today, today + 1)
-                .mapToObj(day -> new DayRules(day, planOf(day), LATENESS_MILLIS, EARLINESS_MILLIS))
+                .mapToObj(day -> new DayRules(
+                        day, planOf(day), LATENESS_MILLIS, EARLINESS_MILLIS, 0, false, null, (firstPlan + day) % 3 > 0))
                 .toList();
     }
 

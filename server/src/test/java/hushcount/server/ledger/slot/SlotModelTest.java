@@ -154,24 +154,23 @@ class SlotModelTest {
     }
 
     private void checkEffects(Calibration calibration, List<TestEvent> events, List<Outcome> judged, Effects effects) {
-        EffectLayout layout = EffectLayout.of(calibration);
+        var reader = new EffectReader(effects, EffectLayout.of(calibration));
         int effect = effects.offset();
         for (int at = 0; at < events.size(); at++) {
             TestEvent event = events.get(at);
             if (judged.get(at).hasEffect()) {
                 boolean isCounted = judged.get(at).verdict() == Verdict.COUNTED;
                 (isCounted ? counted : tallied).add(event.id());
+                assertThat(reader.turnToNext()).isTrue();
                 assertThat(List.of(
                                 effects.listenerHash(effect),
                                 effects.listenerTag(effect),
                                 effects.id(effect),
                                 Effects.minuteOf(effects.mark(effect)),
                                 Effects.isCounted(effects.mark(effect)),
-                                effects.countedKeys(effect),
-                                layout.isOfKey(
-                                        effects, effect, 0, event.keyHashes().getFirst()),
-                                layout.isOfKey(
-                                        effects, effect, 0, event.keyHashes().getFirst() + 1)))
+                                reader.countedKeys(),
+                                reader.isOfKey(0, event.keyHashes().getFirst()),
+                                reader.isOfKey(0, event.keyHashes().getFirst() + 1)))
                         .isEqualTo(List.of(
                                 event.listenerHash(),
                                 event.listenerTag(),

@@ -101,7 +101,7 @@ final class TestShard implements AutoCloseable {
     boolean[] screen(List<TestEvent> block) {
         load(block);
         boolean[] mayHaveId = new boolean[block.size()];
-        SlotJudge.screen(slotOfEvent, columns, mayHaveId);
+        new IdScreen().ask(slotOfEvent, columns, mayHaveId);
         return mayHaveId;
     }
 

@@ -92,7 +92,9 @@ public final class ReferenceLedger {
         if (before != null) {
             return new Ruling(Verdict.DUPLICATE, before);
         }
-        if (event.timeMillis() < horizon) {
+        boolean isOfOpenDay = Minutes.day(Minutes.of(event.timeMillis())) == today.day()
+                && Minutes.day(Minutes.of(horizon)) <= today.day();
+        if (event.timeMillis() < horizon && !(today.wholeDay() && isOfOpenDay)) {
             return new Ruling(Verdict.LATE, 0);
         }
         if (event.timeMillis() > time + today.earlinessMillis()) {

@@ -91,6 +91,33 @@ class PreVoteTest {
         });
     }
 
+    /** The leader's words keep the timer from running out, but it answers no call. */
+    @Test
+    void aFollowerWhoseLeadersConnectionBreaksStandsWithoutWaitingForItsTimer() {
+        group.stop("a", "b", "c");
+        GroupLink leader = linkOf("a");
+        group.node("d")
+                .host()
+                .open(
+                        group.id,
+                        List.of("a", "d", "b", "c"),
+                        true,
+                        group.node("d").machine());
+        lead(leader, "d");
+        var rounds = new AtomicInteger();
+        linkOf("b").peers().register(GroupLink.Method.VOTE.number, _ -> {
+            rounds.incrementAndGet();
+            return CompletableFuture.failedFuture(new IOException("no vote"));
+        });
+
+        group.await("the follower to stand", () -> {
+            lead(leader, "d");
+            group.network.breakConnection("d", "a");
+            Thread.sleep(group.tuning.heartbeat());
+            return rounds.get() > 3;
+        });
+    }
+
     private GroupLink linkOf(String node) {
         return new GroupLink(group.network.join(node), group.id, group.tuning);
     }

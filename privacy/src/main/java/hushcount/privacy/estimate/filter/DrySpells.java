@@ -1,0 +1,39 @@
+package hushcount.privacy.estimate.filter;
+
+import java.util.List;
+
+/**
+ * Finds the minutes in which a group's listeners had all run out of points. Nothing counts then, so no ratio can scale a key's count up
+ * to what it lost: a key that was played only then reads 0. All that is known is that it lost no more than the whole group did.
+ */
+final class DrySpells {
+    /** A span that kept less than this share of its events was dry. */
+    private static final double LEAST_KEPT = 0.05;
+
+    /** From this {@link Bursts#riseOf rise} on, a span may have been dry in its last minutes. Its tallies are read only at its end. */
+    private static final double STEEP_RISE = 0.25;
+
+    /** Its listeners still had points if they went on to have this share of its counted events counted. */
+    private static final double WENT_ON = 0.1;
+
+    private DrySpells() {}
+
+    /**
+     * The events of a period that may have been refused in such minutes.
+     *
+     * @param mostForPoints the most events that can have been refused for want of points, and not for repeats
+     */
+    static double refusedIn(List<Traffic> pieces, Bursts bursts, double mostForPoints) {
+        double refused = 0;
+        double countedLater = 0;
+        for (int i = pieces.size() - 1; i >= 0; i--) {
+            Traffic piece = pieces.get(i);
+            if (piece.kept().mean() < LEAST_KEPT
+                    || (bursts.riseOf(i) >= STEEP_RISE && countedLater < WENT_ON * piece.counted())) {
+                refused += piece.events().mean() - piece.counted();
+            }
+            countedLater += piece.counted();
+        }
+        return Math.min(refused, mostForPoints);
+    }
+}

@@ -1,0 +1,73 @@
+package hushcount.server.control;
+
+import hushcount.server.identity.Token;
+import hushcount.server.tls.OwnersProof;
+import hushcount.server.tls.OwnersProof.Challenge;
+import hushcount.server.tls.OwnersProof.Purpose;
+import hushcount.server.view.Progress;
+import java.security.PublicKey;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Judges {@link OwnersProof}s on the controller's leader. The nonce is random and only in memory, so no copy, rollback or rehearsal of
+ * the cluster shares it. It ends with the halt, and when a proof has used it to stand in for a token.
+ */
+final class OwnersDesk {
+    /** Enough to restore the tokens, or to create one. */
+    static final Duration STAND_IN_LIFE = Duration.ofMinutes(10);
+
+    private final String cluster;
+    private final PublicKey authority;
+    private final LongSupplier nanoTime;
+    private final Map<String, Long> standInEndNanos = new HashMap<>();
+    private boolean open;
+    private @Nullable Challenge challenge;
+
+    OwnersDesk(String cluster, PublicKey authority, LongSupplier nanoTime) {
+        this.cluster = cluster;
+        this.authority = authority;
+        this.nanoTime = nanoTime;
+    }
+
+    /** Must be told of every change. */
+    synchronized void follow(Progress progress) {
+        open = progress.mayLackTokens();
+        if (!open) {
+            challenge = null;
+            standInEndNanos.clear();
+        }
+    }
+
+    /** All callers get the same one, so strangers can neither fill the memory nor displace the owner's. */
+    synchronized Optional<Challenge> challenge() {
+        if (open && challenge == null) {
+            challenge = new Challenge(cluster, Token.newSecret());
+        }
+        return Optional.ofNullable(challenge);
+    }
+
+    /** A claim ends the wait that it answers, so it cannot serve twice. */
+    synchronized boolean provesClaim(String proof) {
+        return answers(proof, Purpose.CLAIM);
+    }
+
+    /** How much longer a proof serves as a token; zero if it does not. */
+    synchronized Duration standIn(String proof) {
+        long now = nanoTime.getAsLong();
+        standInEndNanos.values().removeIf(end -> end - now <= 0);
+        if (answers(proof, Purpose.STAND_IN)) {
+            challenge = null;
+            standInEndNanos.put(proof, now + STAND_IN_LIFE.toNanos());
+        }
+        return Duration.ofNanos(standInEndNanos.getOrDefault(proof, now) - now);
+    }
+
+    private boolean answers(String proof, Purpose purpose) {
+        return challenge != null && OwnersProof.holds(proof, authority, challenge, purpose);
+    }
+}

@@ -1,0 +1,89 @@
+package hushcount.server.control.orders;
+
+import hushcount.formats.Json;
+import hushcount.server.admin.Refusal;
+import hushcount.server.control.reports.Heartbeat;
+import hushcount.server.control.reports.NodeReports;
+import hushcount.server.control.state.ControllerState;
+import hushcount.server.peer.PeerMethod;
+import hushcount.server.peer.Peers;
+import hushcount.server.view.LedgerShard;
+import hushcount.server.view.Progress;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * Stops the nodes of a ledger from acknowledging events before an order writes it off. A node that has just reported holds a lease,
+ * and may be cut off before it hears of the order. So each must first promise to give no verdict until it has followed a newer view.
+ * That view either has the order, or rules it out, since an order applies only to the version at which it was decided.
+ * The nodes that are silent cannot promise, so {@link WriteOff} waits until their leases are out.
+ */
+public record Fencing(Peers peers, ControllerState state, NodeReports nodeReports) {
+    private static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+    /** Blocks. A ruling that writes ledgers off is made again behind the fence, when their copies can take no more events. */
+    public Ruling guard(Supplier<Ruling> judge) {
+        Ruling ruling = judge.get();
+        List<String> holders = holdersWrittenOffIn(ruling.next());
+        if (holders.isEmpty() || state.topology().roster().level().admitsRelease5()) {
+            return ruling;
+        }
+        List<String> unfenced = fence(holders);
+        return unfenced.isEmpty()
+                ? judge.get()
+                : Ruling.refused(
+                        state,
+                        new Refusal(
+                                503,
+                                "The controller cannot tell " + String.join(", ", unfenced)
+                                        + " to stop acknowledging events. Ask again, and stop a node that stays out of reach."));
+    }
+
+    /** The newer view that a node waits for, if the order was refused after all, or its leader has died. */
+    public static Optional<ControllerState> lift(ControllerState state, Heartbeat heartbeat) {
+        return heartbeat.fenced() && heartbeat.seenVersion() == state.version()
+                ? Optional.of(state.with(state.progress()))
+                : Optional.empty();
+    }
+
+    private List<String> holdersWrittenOffIn(ControllerState next) {
+        // The ledgers of a cluster that has not begun have never taken an event.
+        if (next.topology().version() == state.topology().version()
+                || state.progress().holds(Progress.Hold.UNBEGUN)) {
+            return List.of();
+        }
+        return state.topology().ledgers().stream()
+                .filter(shard -> next.topology()
+                        .ledger(shard.id())
+                        .map(LedgerShard::lastRescue)
+                        .filter(rescue -> rescue == shard.lastRescue())
+                        .isEmpty())
+                .flatMap(shard -> shard.placement().holders().stream())
+                .distinct()
+                .toList();
+    }
+
+    /** Returns the nodes that are up and have not promised. A silent one is told too, in case it has just come back. */
+    private List<String> fence(List<String> nodes) {
+        byte[] version = Json.write(state.version());
+        Map<String, CompletableFuture<Boolean>> promises = new TreeMap<>();
+        for (String node : nodes) {
+            if (state.topology().roster().node(node).isPresent()) {
+                promises.put(
+                        node,
+                        peers.call(Peers.Lane.CONTROL, node, PeerMethod.FENCE, version, TIMEOUT)
+                                .handle((_, failure) -> failure == null));
+            }
+        }
+        return promises.entrySet().stream()
+                .filter(promise ->
+                        nodeReports.up(promise.getKey()) && !promise.getValue().join())
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+}

@@ -1,0 +1,90 @@
+package hushcount.server.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hushcount.server.tls.OwnersProof;
+import hushcount.server.tls.OwnersProof.Challenge;
+import hushcount.server.tls.OwnersProof.Purpose;
+import hushcount.server.view.Progress;
+import java.io.IOException;
+import java.security.GeneralSecurityException;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class OwnersDeskTest {
+    private static final Progress RUNNING = new Progress(null, 100, 99, 0, 0);
+    private static final Progress HALTED = RUNNING.with(Progress.Hold.COPIED);
+
+    private final KeyPair authority;
+    private final OwnersDesk desk;
+    private long nanos;
+
+    OwnersDeskTest() throws GeneralSecurityException {
+        authority = KeyPairGenerator.getInstance("EC").generateKeyPair();
+        desk = haltedDesk();
+    }
+
+    @Test
+    void aRunningClusterOffersNothingToSign() {
+        desk.follow(RUNNING);
+        assertThat(desk.challenge()).isEmpty();
+    }
+
+    @Test
+    void aProofServesOnePurpose() throws IOException {
+        assertThat(desk.standIn(answer(desk, Purpose.CLAIM))).isZero();
+        assertThat(desk.provesClaim(answer(desk, Purpose.STAND_IN))).isFalse();
+        assertThat(desk.provesClaim(answer(desk, Purpose.CLAIM))).isTrue();
+    }
+
+    @Test
+    void aNonceMakesOneTokenForAFewMinutes() throws IOException {
+        String first = answer(desk, Purpose.STAND_IN);
+        String second = answer(desk, Purpose.STAND_IN);
+        assertThat(desk.standIn(first)).isEqualTo(OwnersDesk.STAND_IN_LIFE);
+        assertThat(desk.standIn(second)).isZero();
+
+        nanos += OwnersDesk.STAND_IN_LIFE.minusSeconds(1).toNanos();
+        assertThat(desk.standIn(first)).isEqualTo(Duration.ofSeconds(1));
+        nanos += Duration.ofSeconds(1).toNanos();
+        assertThat(desk.standIn(first)).isZero();
+        assertThat(desk.standIn(answer(desk, Purpose.STAND_IN))).isPositive();
+    }
+
+    @Test
+    void noProofOutlastsItsHalt() throws IOException {
+        String used = answer(desk, Purpose.STAND_IN);
+        assertThat(desk.standIn(used)).isPositive();
+        String unused = answer(desk, Purpose.STAND_IN);
+        String claim = answer(desk, Purpose.CLAIM);
+        desk.follow(RUNNING);
+        desk.follow(HALTED);
+        assertThat(desk.challenge()).isPresent();
+        assertThat(desk.standIn(used)).isZero();
+        assertThat(desk.standIn(unused)).isZero();
+        assertThat(desk.provesClaim(claim)).isFalse();
+    }
+
+    @Test
+    void aProofForARehearsalOrAnotherClusterOpensNothing() throws IOException {
+        Challenge own = desk.challenge().orElseThrow();
+        assertThat(desk.standIn(answer(haltedDesk(), Purpose.STAND_IN))).isZero();
+        assertThat(desk.standIn(OwnersProof.make(
+                        authority.getPrivate(), new Challenge("other", own.nonce()), Purpose.STAND_IN)))
+                .isZero();
+        assertThat(desk.standIn("no proof")).isZero();
+        assertThat(desk.challenge()).as("strangers use up no nonce").contains(own);
+    }
+
+    private OwnersDesk haltedDesk() {
+        OwnersDesk halted = new OwnersDesk("cluster", authority.getPublic(), () -> nanos);
+        halted.follow(HALTED);
+        return halted;
+    }
+
+    private String answer(OwnersDesk asking, Purpose purpose) throws IOException {
+        return OwnersProof.make(authority.getPrivate(), asking.challenge().orElseThrow(), purpose);
+    }
+}

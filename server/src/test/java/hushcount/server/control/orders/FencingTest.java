@@ -1,0 +1,94 @@
+package hushcount.server.control.orders;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hushcount.formats.Json;
+import hushcount.server.admin.AdminRequest;
+import hushcount.server.control.PaperCluster;
+import hushcount.server.control.reports.Heartbeat;
+import hushcount.server.control.state.ControllerState;
+import hushcount.server.peer.PeerMethod;
+import hushcount.server.store.MemoryNetwork;
+import hushcount.server.view.LedgerShard;
+import hushcount.server.view.Level;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.junit.jupiter.api.Test;
+
+/** Two copies of a shard report trouble, and their nodes run. */
+class FencingTest {
+    private final PaperCluster cluster = new PaperCluster(7, 0);
+    private final LedgerShard shard = cluster.state.topology().ledgers().getFirst();
+    private final List<String> members = shard.placement().members();
+    private final AdminRequest declareLost = new AdminRequest.DeclareLost(shard.id(), members.get(2));
+    private final MemoryNetwork network = new MemoryNetwork();
+    private final Map<String, Long> fenced = new ConcurrentHashMap<>();
+    private final Set<String> outOfReach = ConcurrentHashMap.newKeySet();
+
+    FencingTest() {
+        cluster.state
+                .topology()
+                .roster()
+                .nodes()
+                .forEach(node -> network.join(node.id()).register(PeerMethod.FENCE, request -> {
+                    if (outOfReach.contains(node.id())) {
+                        return CompletableFuture.failedFuture(new IOException("timed out"));
+                    }
+                    fenced.put(node.id(), Json.read(request, Long.class));
+                    return CompletableFuture.completedFuture(Protocol.NOTHING);
+                }));
+        cluster.disproven.addAll(members.subList(0, 2));
+        cluster.waitOutARestart();
+    }
+
+    @Test
+    void theShardsNodesAndNoOthersAreFencedAtTheVersionOfTheDecision() {
+        assertThat(rule(new AdminRequest.Drain(members.getFirst())).outcome().status())
+                .isEqualTo(200);
+        assertThat(fenced).isEmpty();
+
+        assertThat(rule(declareLost).outcome().status()).isEqualTo(200);
+        assertThat(fenced).containsOnlyKeys(members);
+        assertThat(fenced.values()).containsOnly(cluster.state.version());
+    }
+
+    @Test
+    void aNodeThatReportsButCannotBeFencedHoldsTheOrderUp() {
+        outOfReach.add(members.getFirst());
+        Ruling ruling = rule(declareLost);
+        assertThat(ruling.outcome().status()).isEqualTo(503);
+        assertThat(ruling.next()).isSameAs(cluster.state);
+
+        cluster.down.add(members.getFirst());
+        cluster.waitUntilGone();
+        assertThat(rule(declareLost).outcome().status()).isEqualTo(200);
+    }
+
+    @Test
+    void nothingIsSentThatRelease5CannotRead() {
+        cluster.state = cluster.state.withNext(cluster.state.topology().roster().with(Level.at(5)));
+        assertThat(rule(declareLost).outcome().status()).isEqualTo(200);
+        assertThat(fenced).isEmpty();
+    }
+
+    @Test
+    void aFenceWithoutAnOrderIsLiftedByOneNewVersion() {
+        Heartbeat waiting = new Heartbeat(
+                cluster.nodeReports.report(members.getFirst()).orElseThrow(), 0, cluster.state.version(), 0, 0, true);
+        ControllerState lifted = Fencing.lift(cluster.state, waiting).orElseThrow();
+        assertThat(lifted.version()).isGreaterThan(cluster.state.version());
+        assertThat(Fencing.lift(lifted, waiting)).isEmpty();
+    }
+
+    private Ruling rule(AdminRequest order) {
+        Administration admin =
+                new Administration(cluster.state, cluster.nodeReports, 0, true, (_, _) -> Optional.empty());
+        return new Fencing(network.join("leader"), cluster.state, cluster.nodeReports)
+                .guard(() -> Ruling.of(admin, _ -> admin.decide(order)));
+    }
+}
