@@ -8,6 +8,7 @@ bug of the last round of testing: who found it, its cause, the fix and the test.
 | Part | File | Records |
 |---|---|---|
 | Privacy | [noise-shape.md](noise-shape.md) | Why the noise is a Haar tree and not a square-root factorization, and how it is derived |
+| | [privacy-over-many-days.md](privacy-over-many-days.md) | The bound over many days, the ceiling and the signed statement |
 | | [salts.md](salts.md) | Fresh noise after an unseen rollback, without a salt for each election |
 | | [listing-by-posterior.md](listing-by-posterior.md) | How low known keys' thresholds stand, and how near the filter is to the best one |
 | | [known-keys.md](known-keys.md) | Listing what is public already, why yesterday is no prior for estimates, and where the catalogue lives |
@@ -26,6 +27,9 @@ bug of the last round of testing: who found it, its cause, the fix and the test.
 | Ingest | [client.md](client.md) | Hashing in the producer, batching without a fixed delay, and finding a silent leader |
 | | [client-runs.md](client-runs.md) | Encoding each event once, what that gave, and going on beside a stuck shard |
 | | [connector-commits.md](connector-commits.md) | One owner for the offsets that the Kafka connector commits |
+| | [parquet-input.md](parquet-input.md) | Reading Parquet, and what it costs |
+| | [postgresql.md](postgresql.md) | Keeping the published figures in PostgreSQL |
+| | [import.md](import.md) | Loading past days without a second budget |
 | | [event-parsing.md](event-parsing.md) | Why JSON and CSV have parsers of their own |
 | | [rpc.md](rpc.md) | Selector threads against virtual threads, dead peers, and certificates |
 | Ledgers | [ledger.md](ledger.md) | One kind of log entry, pacing, splits, and the rows' way to the counters |
@@ -67,6 +71,7 @@ bug of the last round of testing: who found it, its cause, the fix and the test.
 | | [counter-recovery.md](counter-recovery.md) | How a copy with no log of its own comes back |
 | Control | [controller.md](controller.md) | Publishing a minute, witness files, and placement |
 | | [recovery.md](recovery.md) | Lost shards, abandoned days and backups, and what running them found |
+| | [marks-before-releases.md](marks-before-releases.md) | Why a release waits for the store |
 | | [copies-and-backups.md](copies-and-backups.md) | Telling a copied folder from its original, sealing backups, and restoring settings and tokens |
 | | [object-storage.md](object-storage.md) | A backup after every release, old days off the nodes, and a witness outside the disks |
 | | [last-copy.md](last-copy.md) | One writer and one deleter for the store, and what a restore takes |
@@ -80,6 +85,8 @@ bug of the last round of testing: who found it, its cause, the fix and the test.
 | | [dashboard.md](dashboard.md) | Showing what a noisy count is worth, and the demo |
 | Speed | [baseline.md](baseline.md) | The first commit that did the whole job, and its figures |
 | | [speed-benchmarks.md](speed-benchmarks.md) | Checking noisy counts under load, and a fair comparison with Flink |
+| | [where-the-time-goes.md](where-the-time-goes.md) | Twelve servers at full rate: what they do, what they wait for, and the limit |
+| | [full-pipeline.md](full-pipeline.md) | Speed without a new ledger, and what stands in the way of twice Flink |
 | | [hot-path.md](hot-path.md) | What tuning gained, and the target that it missed |
 | | [transport.md](transport.md) | What a Raft group costs, and sharing threads, packets and beats between groups |
 | Testing | [generator.md](generator.md) | Synthetic events as a function of their index |
@@ -97,6 +104,7 @@ bug of the last round of testing: who found it, its cause, the fix and the test.
 | | [cold-start.md](cold-start.md) | What the compilers cost a starting node, and the first try of an AOT cache |
 | | [ledger-recovery.md](ledger-recovery.md) | Serving before files are checked, catching up, admission by backlogs, warm heirs, and the AOT cache |
 | | [successors.md](successors.md) | Why large ledgers recovered slowly: successors, lent memory, and shares by a node's size |
+| | [overload.md](overload.md) | Credits, cheap resends, leads that stay, and a faster failover |
 | | [slow-followers.md](slow-followers.md) | Bounding what a failover waits for: measuring, pacing and replacing a follower |
 | | [cold-starts.md](cold-starts.md) | What the wait after a power cut is made of, and the order in which a node loads |
 | | [real-machines.md](real-machines.md) | Every run on separate machines, up to 997: priorities, a retry storm, slow machines, running out of memory, and the cost of a message |

@@ -24,6 +24,17 @@ While the operator's word holds, an answer about an earlier release is not used 
 
 An outage of the store withholds releases. Events are still acknowledged, and published minutes are still read.
 
+Each release also takes longer. These are milliseconds from the test clock's move until `latest` reads the minute, on three nodes with 100 events a minute and SeaweedFS behind a relay that delays each request.
+5.0.0 and this design ran alternately, three times each, with six releases for each delay. The 32 cores had a load of about 100, and the builds differ in other things too, so the figures are rough.
+
+| Delay of a request | 5.0.0: medians | Worst | With the wait: medians | Worst |
+|---|---|---|---|---|
+| None | 147, 196, 154 | 240 | 232, 242, 240 | 416 |
+| 25 ms | 156, 204, 154 | 255 | 254, 235, 259 | 349 |
+| 100 ms | 154, 213, 140 | 323 | 394, 383, 373 | 481 |
+
+The counters' saving hides part of the two round trips, since 25 ms cost hardly more than none. Why even an undelayed store costs 50 to 90 ms was not traced.
+
 ## What is left
 
 - Events that were acknowledged after the snapshot and not published are lost, and verdict totals shrink with them ([A54](bugs/A54.md)). Only writing each batch to the store would help.

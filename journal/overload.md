@@ -17,6 +17,12 @@ slow, kill and restart nodes. `bench/run overload` measures the curve alone.
 | The same: judged | 142,000 and 175,000 | 148,000 and 199,000 |
 | The same: longest wait | 39 and 17 s | 6.7 and 6.5 s |
 | Five nodes, two with 40% of a core and three with 70%: goodput over 20 s, once | 381,000 | 318,000 |
+| At 200,000 a second, the last 600,000 events are resent: longest wait, once | 63 s | 0.3 s |
+| One kill at that rate: longest wait, once | 1.6 s | 0.6 s |
+| A graceful restart at 350,000 a second: longest wait, once | 6.3 s, and it was behind already | 1.3 s |
+
+All rows but that of the resend were run before the last rule for [leads](#leads). With it, the first case gave a goodput of 119,000 and a wait of 5.9 s, once.
+A release lagged up to 5.3 s under that overload, and up to 7.1 s on 5.0.0.
 
 Goodput stays at about two thirds of what is judged. The faster shards run ahead until the clients' memory is full of the slowest one's events, which takes longer than these runs.
 
@@ -69,6 +75,10 @@ eager. At 4.5 million events a second every spike of the waits followed a hand-o
 Now a leader must be slow in itself: for 30 s it gives no prompt verdict and answers under half of the largest credit, or its own backlog admits only a trickle.
 The cost is that a node whose disk or processor turns slow keeps its large shards for 30 s, and one that is only somewhat slow keeps them.
 
+On the same servers, 4.5 million events a second then brought no hand-over, and the 99th percentile of the waits fell from 1.1 to 6.5 s to 0.7 to 1.9 s.
+The runs at 9 million turned out to have filled the disks, so they were not pure overload. With every disk at its reserve, each node that had room for a moment took the
+others' leads. A node now takes a large shard only after a minute with room. That rule has not run on those servers. Handing over for lack of disk stays, since a shard goes on beside one full disk.
+
 ## Failover
 
 When a process dies, the system closes its connections. A follower that sees this, and cannot connect again, forgets the leader, and the
@@ -85,6 +95,9 @@ A kill of all three nodes at 200,000 events a second cost 30 to 33 s, with about
 | 11 | The controller's gate and election. The compilers took over half of the core. |
 | 19 | The ledgers' replay and elections. Counters, which rank higher, took 40% of the core, and that is why shards lead so late. |
 | 25 to 33 | Opening slots. The slowest node had restarted half a minute before, and had 88 MB of effects to replay. |
+
+[One trial](../experiments/ledgers-start-first) ranked the counters and the followed copies below the node's own shards while no release was near. After a kill of all, two seconds into a minute,
+events waited 22.5 and 23.6 s with it, and 20.7 and 27.2 s without. It was not kept.
 
 A node does not make its ahead-of-time cache by itself. Training takes two minutes and 1.5 GB. Before a start it would turn a restart after an update of Java into an outage, and beside a running
 node it would take memory that listeners were promised. The container image has the cache already.

@@ -15,6 +15,8 @@ Between a day's restore and the end of the command, the day lacks its edition. E
 
 **Tests.** `RestoredEditionsIT`, `CatalogueShelfTest`, and `HistoryTest.aMergedFileReadsAsItsBaseAndHasTheEditionsOfBoth`.
 
-**What cannot be fixed.** If an edition is gone for good, by `catalogue remove` or under 4.0.0, and no track can stand in, a key in full that it lacked reads about 0 to a token that sees ahead. Others are refused. The counters hold the same for it as for a key that nobody played, and privacy demands that they answer as for one with a few plays.
-Refusing all keys that the day did not list would end the wrong zero, but would also take away every small published value of those days, which must stay readable.
-`RestoredEditionsIT.withoutTracksEitherItIsNotSaidToHaveNoPlays` is the expected failure.
+**Removal, in 6.0.0.** `catalogue remove` was the only way left to lose an edition. It now withdraws every track and keeps the editions, as any upload does, and only `--forget` gives them up.
+That option stays for a catalogue that must leave the disks, or whose history has outgrown its limit. `RestoredEditionsIT.afterARemovalAnAlbumThatTheDayLackedIsNotSaidToHaveNoPlays` failed before.
+
+**What cannot be fixed.** If an edition is gone for good, by `--forget`, with every copy, or under an earlier release, and no track can stand in, a key in full that it lacked reads about 0 to a token that sees ahead. Others are refused.
+The counters hold the same for it as for a key that nobody played. Refusing all keys that the day did not list would also take away every small published value of those days, which must stay readable.

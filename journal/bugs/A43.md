@@ -23,7 +23,7 @@ Their upper ends allow for up to 2.5 times the value. Beyond that, a region of a
 A later attempt withheld nothing, and let each region's upper ends reach as far as its own tallies leave open, up to 40 times. On 20 simulated days, a large key of 300 listeners with 3,000 events each then missed in 8% of its readings, not 93%.
 But a smaller one still missed in 14%, and in half at the day's end. And the interval of a large key in an ordinary region of 1,000 grew from 2.3 to 36 times its raw count, which every sum over regions would inherit. So it was taken out.
 
-**Fixed in estimator 6, by withholding.** If a region's first two tiers of refusals, with nothing expected of them, cannot rule out four times its estimates, its keys' upper ends reach that far, and so they are null.
+**Fixed in estimator 6, by withholding.** If a region's first two tiers of refusals, with nothing expected of them, cannot rule out eight times its estimates, its keys' upper ends reach to four times, and so they are null.
 Unlike the attempt above, the reach is bounded and leaves the noise alone. So a sum inherits three times those regions' own small values, and is null only if they are two thirds of it.
 The price is that keys of regions under a few thousand listeners show only their counts. Reading the usual, shrunken tiers at 1.96 or at 3 deviations failed: both left about 1% of the readings shown, and all of those missed.
 

@@ -16,6 +16,8 @@
   <!-- Its only line at this level says that records were deleted before they were read. -->
   <logger name="org.apache.kafka.clients.consumer.internals.FetchCollector" level="${hushcount.log.kafka:-INFO}"/>
   <logger name="org.apache.parquet" level="ERROR"/>
+  <!-- Its warnings repeat the URL, which may hold a password. -->
+  <logger name="org.postgresql" level="OFF"/>
   <root level="WARN">
     <appender-ref ref="stderr"/>
   </root>

@@ -125,6 +125,7 @@ paths:
       summary: Every listed key's row, in a fixed order (role analyst)
       description: NDJSON unless another format is asked for.
       parameters:
+        - {name: error_parts, in: query, description: "Adds the part_ columns of the change or, without since, of the total.", schema: {type: boolean}}
         - {name: with_minute, in: query, description: Puts the minute in each row., schema: {type: boolean, default: false}}
         - {name: minute, in: path, required: true, schema: {type: string}, example: latest}
         - $ref: "#/components/parameters/since"
@@ -351,6 +352,49 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Catalogue"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/incidents:
+    get:
+      summary: The incidents that mark figures as incomplete (role analyst)
+      responses:
+        "200":
+          description: A condition that names what the token may not see is left out.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [incidents]
+                properties:
+                  incidents:
+                    type: array
+                    items:
+                      type: object
+                      required: [first_minute, last_minute, where]
+                      properties:
+                        first_minute: {$ref: "#/components/schemas/Time"}
+                        last_minute: {$ref: "#/components/schemas/Time"}
+                        where: {type: object, additionalProperties: {type: string}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/catalogue/records:
+    get:
+      summary: The catalogue's records that the token may see (role analyst)
+      parameters:
+        - {name: after, in: query, description: The version of an earlier answer., schema: {type: string}}
+      responses:
+        "200":
+          description: A line that describes the answer, and then one for each record.
+          content:
+            application/x-ndjson:
+              schema:
+                oneOf:
+                  - type: object
+                    required: [field, version, whole, released_up_to]
+                    properties:
+                      field: {type: [string, "null"]}
+                      version: {type: string}
+                      whole: {description: False if the records add to those of the earlier answer., type: boolean}
+                      released_up_to: {description: The minute up to which embargoes have ended., type: string}
+                  - {type: object, required: [id], additionalProperties: {type: string}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/catalogue/names:
     get:
       summary: Find the catalogue's artists, albums and labels, listed or not (role analyst)
@@ -381,11 +425,30 @@ paths:
                         artists: {description: Up to four of an album's., type: array, items: {type: string}}
                         labels: {description: Up to four of an artist's or an album's., type: array, items: {type: string}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/catalogue/update:
+    post:
+      summary: Add, change and withdraw records, wholly or not at all (role operator)
+      description: It also takes the options with which POST /v1/catalogue reads its body, but for field.
+      parameters:
+        - $ref: "#/components/parameters/ticket"
+      requestBody:
+        description: Records as for POST /v1/catalogue. An id's records replace all that it had, and one whose withdrawn is true takes it out.
+        required: true
+        content:
+          text/csv: {}
+          application/x-ndjson: {}
+          application/json:
+            schema: {type: [array, object]}
+            example: {track: b-side, title: Velvet Highway, artist: Low Tide}
+      responses:
+        "200": {$ref: "#/components/responses/Catalogue"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/catalogue/remove:
     post:
       summary: Remove the catalogue (role operator)
       parameters:
         - $ref: "#/components/parameters/ticket"
+        - {name: forget, in: query, description: Also give up the records that earlier days were counted with., schema: {type: boolean, default: false}}
       responses:
         "200": {$ref: "#/components/responses/Catalogue"}
         default: {$ref: "#/components/responses/Problem"}
@@ -460,7 +523,7 @@ paths:
           in: path
           required: true
           schema:
-            enum: [clock, add-node, drain, retire-certificates, retire-join-secrets, show-upgrade, finalize-upgrade, begin-maintenance, end-maintenance, show-maintenance, add-incident, remove-incident, list-incidents, show-trouble, give-up, give-up-days, list-removed-nodes, declare-lost, declare-moved, skip-store-check, take-over-store, claim, begin, abandon-day, create-token, revoke-token, list-tokens, apply-config, show-config, audit-log]
+            enum: [clock, add-node, drain, retire-certificates, retire-join-secrets, show-upgrade, finalize-upgrade, begin-maintenance, end-maintenance, show-maintenance, add-incident, remove-incident, list-incidents, check-import, show-trouble, give-up, give-up-days, list-removed-nodes, declare-lost, declare-moved, skip-store-check, take-over-store, claim, begin, abandon-day, create-token, revoke-token, list-tokens, apply-config, show-config, audit-log]
           example: clock
         - $ref: "#/components/parameters/ticket"
       requestBody:
@@ -476,14 +539,15 @@ paths:
                 before: {description: "retire-certificates and retire-join-secrets: those that became valid earlier are refused", $ref: "#/components/schemas/Time"}
                 even_in_use: {description: "retire-join-secrets: also if that cuts running nodes off", type: boolean}
                 proof: {description: "claim: a signature of the challenge by admin/ca.key, which the commands make", type: string}
-                from: {description: "take-over-store: the other_store_writer of the status", type: integer}
+                from: {description: "take-over-store: the other_store_writer of the status. check-import: the first day.", type: [integer, string]}
+                to: {description: "check-import: the last day", type: string, format: date}
                 incident: {description: "add-incident and remove-incident: its firstMinute and lastMinute, counted from 1970, and where, the values of the lost events by field", type: object}
                 shard: {description: declare-lost, type: integer}
                 survivor: {description: declare-lost, type: string}
                 gone: {description: "declare-lost and abandon-day: the nodes that show-trouble named. The order is refused once one is back.", type: array, items: {type: string}}
                 halted: {description: "abandon-day: it is meant for a halt, and is refused once that is over", type: boolean}
                 day: {description: abandon-day, type: string, format: date}
-                token: {description: "create-token: its name, its role (ingest, analyst, monitor or operator), the sha256 of its secret and, if it is to end, the time when it expires. An analyst's may have a grant, with where (lists of values by name), sees_ahead and its rate in reads a second. With sign_on (issuer, client, group and perhaps claim and scopes) it is for that group's members, and its secret opens nothing.", type: object}
+                token: {description: "create-token: its name, its role (ingest, analyst, monitor or operator), the sha256 of its secret and, if it is to end, the time when it expires. An analyst's may have a grant, with where (lists of values by name), sees_ahead and its rate in reads a second. With sign_on (issuer, client, group and perhaps claim and scopes) it is for that group's members, and its secret opens nothing. With where_from there (a claim by name), each person's claims give her scope, and the group may be left out.", type: object}
                 name: {description: revoke-token, type: string}
                 settings: {description: "apply-config: as show-config gives them.", type: object}
             example: {now: "2026-03-06T05:01:00Z"}

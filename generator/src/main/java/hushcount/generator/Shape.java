@@ -141,28 +141,44 @@ public record Shape(
             new Queues(0.2, 0.3, true),
             true);
 
+    /** {@link #PLAYLISTS} with far more of the listening on the popular tracks. */
+    public static final Shape HITS = new Shape(
+            40_000_000, 45, 1.1, 60, 30_000_000, 1_500, 3.2, 0.25, 0.01, Turns.NATURAL, new Queues(0.08, 0.55), false);
+
+    /** The same with far less on them. */
+    public static final Shape NICHES = new Shape(
+            40_000_000,
+            45,
+            1.1,
+            60,
+            30_000_000,
+            120_000,
+            3.4,
+            0.25,
+            0.01,
+            Turns.NATURAL,
+            new Queues(0.08, 0.55),
+            false);
+
+    /** Listeners of about one session a day, who seldom come back to a track. */
+    public static final Shape LIGHT =
+            new Shape(40_000_000, 12, 0.7, 40, 10_000_000, 8_000, 3.4, 0.1, 0.01, Turns.NATURAL);
+
     /** The shapes by the names that commands use. */
-    public static final Map<String, Shape> NAMED = Map.of(
-            "realistic",
-            REALISTIC,
-            "casual",
-            CASUAL,
-            "full-rate",
-            FULL_RATE,
-            "counted",
-            COUNTED,
-            "even",
-            EVEN,
-            "albums",
-            ALBUMS,
-            "playlists",
-            PLAYLISTS,
-            "tidewell",
-            TIDEWELL,
-            "fans",
-            FANS,
-            "tidewell-fans",
-            TIDEWELL_FANS);
+    public static final Map<String, Shape> NAMED = Map.ofEntries(
+            Map.entry("realistic", REALISTIC),
+            Map.entry("casual", CASUAL),
+            Map.entry("full-rate", FULL_RATE),
+            Map.entry("counted", COUNTED),
+            Map.entry("even", EVEN),
+            Map.entry("albums", ALBUMS),
+            Map.entry("playlists", PLAYLISTS),
+            Map.entry("tidewell", TIDEWELL),
+            Map.entry("fans", FANS),
+            Map.entry("tidewell-fans", TIDEWELL_FANS),
+            Map.entry("hits", HITS),
+            Map.entry("niches", NICHES),
+            Map.entry("light", LIGHT));
 
     /** A shape whose tracks are chosen one by one. */
     public Shape(

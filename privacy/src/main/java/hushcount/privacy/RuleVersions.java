@@ -101,6 +101,11 @@ public record RuleVersions(int capRule, int estimator) {
         return estimator >= 6;
     }
 
+    /** Days of the first five estimators may run on nodes of 5.0.0, so their prices stay within what that release chose. */
+    public boolean allowsStrongPrices() {
+        return estimator >= 6;
+    }
+
     /** Under the first cap rule, ledgers remember all of a listener's day, whatever the caps. */
     boolean boundsState() {
         return capRule >= 2;

@@ -85,7 +85,20 @@ class PricesTest {
                 .sum();
         assertThat(choice.meanPrice())
                 .isCloseTo(1 + surcharges / EVENTS, within(0.01))
-                .isBetween(1.1, 1.3);
+                .isBetween(1.3, 2.0);
+    }
+
+    @Test
+    void pricesStayMildForHeavyListenersAndWhileNodesOfRelease5MayRun() {
+        Parameters heavy = UNPRICED.withCaps(
+                new Caps(600, 6, 0, Repeats.EXACT, UNPRICED.caps().selfSetting()));
+        for (Parameters day : List.of(heavy, UNPRICED.withVersions(new RuleVersions(3, 5)))) {
+            PriceChooser.Choice choice = choose(day, PricesTest::zipf, EVENTS);
+
+            assertThat(choice.meanPrice()).isBetween(1.1, 1.3);
+            assertThat(IntStream.range(0, LISTED))
+                    .allMatch(track -> choice.prices().stepOf(key(track)) <= 10);
+        }
     }
 
     @Test

@@ -73,7 +73,8 @@ final class Backup {
                                                 Cluster.OPERATOR,
                                                 true,
                                                 false,
-                                                false),
+                                                false,
+                                                null),
                                         new ByteArrayInputStream(file.getValue()),
                                         _ -> {});
                     }));

@@ -67,7 +67,12 @@ public final class Baseline {
 
     /** DP-SQLP with a cap per key, and both trees accounted as one Gaussian mechanism. */
     public static Baseline sqlpTuned(EventCap cap, double selectionShare, double epsilon, double delta) {
-        double multiplier = Accountant.multiplier(epsilon, GAUSSIAN_DELTA * delta);
+        return sqlpTuned(cap, selectionShare, epsilon, delta, 1);
+    }
+
+    /** The same for so many times the audience, which is simulated as that much less noise. */
+    static Baseline sqlpTuned(EventCap cap, double selectionShare, double epsilon, double delta, double timesAudience) {
+        double multiplier = Accountant.multiplier(epsilon, GAUSSIAN_DELTA * delta) / timesAudience;
         return new Baseline(
                 cap + ", selection share " + selectionShare,
                 cap,

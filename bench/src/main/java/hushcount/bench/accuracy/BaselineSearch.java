@@ -19,6 +19,8 @@ import java.util.stream.Stream;
 final class BaselineSearch {
     private static final double EPSILON = Parameters.DEFAULT.epsilon();
     private static final double DELTA = Parameters.DEFAULT.delta();
+    private static final double USUAL_TIMES_AUDIENCE = 4;
+    private static final double MOST_TIMES_AUDIENCE = 32;
     private static final List<Double> SELECTION_SHARES = List.of(0.3, 0.4, 0.5, 0.6);
     private static final List<Double> SHARES_BESIDE_KNOWN_KEYS = List.of(0.03, 0.1, 0.3);
     private static final List<EventCap> WITH_PER_KEY = Stream.of(
@@ -48,8 +50,11 @@ final class BaselineSearch {
 
     private final Simulation simulation;
     private final long seed;
+    private final int step;
 
-    BaselineSearch(Simulation simulation, long seed) {
+    /** Scores one minute in each step. */
+    BaselineSearch(Simulation simulation, long seed, int step) {
+        this.step = step;
         this.simulation = simulation;
         this.seed = seed;
     }
@@ -77,7 +82,31 @@ final class BaselineSearch {
     }
 
     Best sqlpTuned() {
-        return best(tunings(SELECTION_SHARES), false, Map.of());
+        return best(tunings(SELECTION_SHARES, 1), false, Map.of());
+    }
+
+    /**
+     * How many times the audience a tuned DP-SQLP needs for this useful share. Its share grows by a nearly fixed step with each
+     * doubling, so it is tuned at the powers of two on either side.
+     */
+    double timesAudienceFor(double usefulShare) {
+        double near = USUAL_TIMES_AUDIENCE;
+        double atNear = sqlpTunedFor(near);
+        double factor = atNear < usefulShare ? 2 : 0.5;
+        double atFar = sqlpTunedFor(near * factor);
+        while ((atFar < usefulShare) == (atNear < usefulShare)) {
+            if (Math.max(near, 1 / near) > MOST_TIMES_AUDIENCE) {
+                return Double.NaN;
+            }
+            near *= factor;
+            atNear = atFar;
+            atFar = sqlpTunedFor(near * factor);
+        }
+        return near * Math.pow(factor, (usefulShare - atNear) / (atFar - atNear));
+    }
+
+    private double sqlpTunedFor(double timesAudience) {
+        return best(tunings(SELECTION_SHARES, timesAudience), false, Map.of()).usefulShare();
     }
 
     /**
@@ -85,12 +114,13 @@ final class BaselineSearch {
      * region's exact figures and at no cost, and these keys are listed at their lower thresholds.
      */
     Best sqlpWithEstimates(Map<Long, Double> knownKeys) {
-        return best(tunings(knownKeys.isEmpty() ? SELECTION_SHARES : SHARES_BESIDE_KNOWN_KEYS), true, knownKeys);
+        return best(tunings(knownKeys.isEmpty() ? SELECTION_SHARES : SHARES_BESIDE_KNOWN_KEYS, 1), true, knownKeys);
     }
 
-    private static List<Baseline> tunings(List<Double> selectionShares) {
+    private static List<Baseline> tunings(List<Double> selectionShares, double timesAudience) {
         return WITH_PER_KEY.stream()
-                .flatMap(cap -> selectionShares.stream().map(share -> Baseline.sqlpTuned(cap, share, EPSILON, DELTA)))
+                .flatMap(cap -> selectionShares.stream()
+                        .map(share -> Baseline.sqlpTuned(cap, share, EPSILON, DELTA, timesAudience)))
                 .toList();
     }
 
@@ -104,7 +134,7 @@ final class BaselineSearch {
         List<Scores> parts = simulation.forEachKey(
                 () -> new Scores(
                         new BaselineDay(simulation, seed),
-                        settings.stream().map(_ -> new UsefulShare()).toList()),
+                        settings.stream().map(_ -> new UsefulShare(step)).toList()),
                 (scores, key) -> {
                     Double known = knownKeys.get(key.key());
                     for (int index = 0; index < settings.size(); index++) {

@@ -9,6 +9,7 @@ import hushcount.cli.plan.Trial;
 import hushcount.generator.Model;
 import hushcount.privacy.Activity;
 import hushcount.privacy.Parameters;
+import hushcount.privacy.Prices;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -33,7 +34,8 @@ record DayBefore(Trial trial, Map<Long, Long> listed, Map<Long, Long> unlisted, 
         double noise = trial.plan().calibration().stddev(0, Activity.MINUTE);
         simulation.forEachKey(
                 () -> new Releases(simulation, trial).knowing(knownKeys), (Releases releases, KeyDay key) -> {
-                    if ((double) key.total() >= noise) {
+                    if ((double) key.total()
+                            >= noise * Prices.noiseFactor(trial.prices().stepOf(trial.nameOf(key.key())))) {
                         boolean isListed = releases.publish(key) <= Activity.MINUTE;
                         (isListed ? listed : unlisted).put(key.key(), releases.counts()[Activity.MINUTE]);
                     }
@@ -41,13 +43,13 @@ record DayBefore(Trial trial, Map<Long, Long> listed, Map<Long, Long> unlisted, 
         return new DayBefore(trial, listed, unlisted, trial.dayAfter(1));
     }
 
-    /** The next day, if a catalogue says that these tracks come out. */
-    PlannedDay plan(List<Integer> releases) {
-        return PlannedDay.after(trial, 1, listed, unlisted, next, releases);
+    /** The next day, if a catalogue has so many tracks, and says that these come out. */
+    PlannedDay plan(int tracks, List<Integer> releases) {
+        return PlannedDay.after(trial, 1, listed, unlisted, next, tracks, releases);
     }
 
     PlannedDay planWithoutPrices() {
         return PlannedDay.after(
-                trial, 1, listed, unlisted, next.withCaps(next.caps().forbiddingPrices()), List.of());
+                trial, 1, listed, unlisted, next.withCaps(next.caps().forbiddingPrices()), 0, List.of());
     }
 }

@@ -54,7 +54,7 @@ final class DayComparison {
         Population population = new GeneratedPopulation(model);
         Parameters next = dayBefore.next();
         firstDay = new Trial(Forecast.firstDay(model, EVENTS_FOR_CAPS, Parameters.DEFAULT), population, seed);
-        secondDay = dayBefore.plan(List.of()).trial(population, seed);
+        secondDay = dayBefore.plan(0, List.of()).trial(population, seed);
         listed = new Trial(
                 new Parameters(
                         next.epsilon(), next.delta(), Lookups.LISTED, next.caps(), next.keys(), next.estimation()),
@@ -71,12 +71,12 @@ final class DayComparison {
 
     /** The figures that name no day are the second day's. */
     Figures addTo(Figures figures) {
-        Map<Long, Double> known = dayBefore.plan(List.of()).knownKeys();
-        Map<Long, Double> withCatalogue = dayBefore.plan(newTracks).knownKeys();
+        Map<Long, Double> known = dayBefore.plan(0, List.of()).knownKeys();
+        Map<Long, Double> withCatalogue = dayBefore.plan(0, newTracks).knownKeys();
         Map<Long, Double> onlyHitsAreNew =
-                dayBefore.plan(newTracks.subList(0, model.hits().size())).knownKeys();
+                dayBefore.plan(0, newTracks.subList(0, model.hits().size())).knownKeys();
         Forecast second = Forecast.of(simulation, secondDay, known);
-        BaselineSearch search = new BaselineSearch(simulation, seed);
+        BaselineSearch search = new BaselineSearch(simulation, seed, 1);
         BaselineSearch.Best tuned = search.sqlpTuned();
         return describe(second, figures)
                 .put("tuned_baseline_useful_share", tuned.usefulShare())

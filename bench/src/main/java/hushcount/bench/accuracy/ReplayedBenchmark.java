@@ -68,7 +68,7 @@ public final class ReplayedBenchmark implements Callable<Integer> {
                                     DayComparison.describe(simulated, new Figures())
                                             .put("rises", planned.calibration().rises()))
                             .put("replayed", replayed.score(day, simulation)));
-            planned = DayBefore.of(simulation, trial, planned.knownKeys()).plan(List.of());
+            planned = DayBefore.of(simulation, trial, planned.knownKeys()).plan(0, List.of());
         }
         return figures;
     }

@@ -47,6 +47,15 @@ public final class AuditBenchmark implements Callable<Integer> {
                             .put("epsilon_at_least", outcome.measured().epsilon())
                             .put("unexplained", outcome.unexplained()));
         }
+        for (boolean onlyPlayed : new boolean[] {false, true}) {
+            KnownKeyGame.Outcome outcome = LookUpGame.play(onlyPlayed, keys, seed);
+            holds &= outcome.refutes() == onlyPlayed;
+            figures.put(
+                    onlyPlayed ? "look_ups_played" : "look_ups_all",
+                    new Figures()
+                            .put("epsilon_at_least", outcome.measured().epsilon())
+                            .put("unexplained", outcome.unexplained()));
+        }
         for (RollupGame.Planted bug : RollupGame.Planted.values()) {
             Audit.Outcome outcome = RollupGame.play(bug, keys / 40, seed);
             boolean refuted = Math.max(outcome.measured().shift(), outcome.exactShift()) > RollupGame.ALLOWED_SHIFT;

@@ -4,7 +4,7 @@ import hushcount.formats.Minutes;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.Caps;
 import hushcount.privacy.KeyCodec;
-import hushcount.privacy.ListingLadder;
+import hushcount.privacy.ListingThreshold;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.adaptive.KnownKeys;
 import hushcount.server.catalogue.KnownKey;
@@ -24,7 +24,7 @@ final class KnownKeyGame {
 
     private static final Calibration CALIBRATION = Calibration.of(CLAIM);
     private static final float DEVIATIONS = 2;
-    private static final float WITHOUT_PAST = (float) ListingLadder.USUAL.thresholdWithoutPast();
+    private static final float WITHOUT_PAST = (float) ListingThreshold.USUAL.deviations();
     private static final int CRASH_MINUTE = 700;
     private static final long SPREAD = 0x9e3779b97f4a7c15L;
     /** Above every one of the tests of {@link Bounds}. */
@@ -41,7 +41,7 @@ final class KnownKeyGame {
         PLAYED,
         /** As if the floor held for known keys. */
         AT_THE_FLOOR,
-        /** All of them, but as if a key's place on the ladder came from its exact plays, and not from a published count. */
+        /** All of them, but as if a key's threshold came from its exact plays, and not from a published count. */
         RANKED_BY_PLAYS
     }
 
@@ -79,7 +79,7 @@ final class KnownKeyGame {
                     0,
                     IntStream.range(0, trials)
                             .filter(trial -> plays(trial) > 0)
-                            .mapToObj(KnownKeyGame::events)
+                            .mapToObj(trial -> events(trial, plays(trial)))
                             .toArray(EventBatch[]::new));
             day.send(CRASH_MINUTE);
             day.crash();
@@ -97,13 +97,13 @@ final class KnownKeyGame {
         return (trial % 4 < 2 ? 0 : CALIBRATION.floor(0) - 1) + trial % 2;
     }
 
-    private static byte[] keyOf(int trial) {
+    static byte[] keyOf(int trial) {
         return KeyCodec.encode(0, List.of("t" + trial, "US"));
     }
 
-    private static EventBatch events(int trial) {
+    static EventBatch events(int trial, long plays) {
         EventBatch.Writer events = new EventBatch.Writer(CLAIM.fields());
-        for (long listener = 0; listener < plays(trial); listener++) {
+        for (long listener = 0; listener < plays; listener++) {
             events.add((listener << Integer.SIZE | trial) * SPREAD, 0, -1, Pipeline.millis(0))
                     .value("t" + trial)
                     .value("US");

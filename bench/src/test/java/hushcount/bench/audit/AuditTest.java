@@ -117,6 +117,12 @@ class AuditTest {
     }
 
     @Test
+    void whatTheCataloguesLookUpsFindFollowsFromPublishedCountsUnlessUnplayedKeysAreLeftOut() {
+        assertThat(LookUpGame.play(false, 20_000, 1).refutes()).isFalse();
+        assertThat(LookUpGame.play(true, 20_000, 1).unexplained()).isPositive();
+    }
+
+    @Test
     void theWorstListenerOfRollupsFromTheCatalogueAndTheWatchListComesCloseToTheBudget() throws IOException {
         Audit.Outcome outcome = RollupGame.play(RollupGame.Planted.NONE, 2000, 1);
 

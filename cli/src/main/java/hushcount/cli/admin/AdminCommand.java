@@ -36,6 +36,7 @@ import tools.jackson.databind.JsonNode;
             TokenCommand.class,
             ConfigCommand.class,
             CatalogueCommand.class,
+            ImportCommand.class,
             IncidentCommand.class,
             MaintenanceCommand.class,
             RecoverCommand.class,

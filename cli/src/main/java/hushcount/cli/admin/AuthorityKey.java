@@ -57,7 +57,7 @@ final class AuthorityKey {
         if (file == null || !isUnknown(connection.api(Role.OPERATOR)) || !Files.exists(file)) {
             return Optional.empty();
         }
-        Optional<String> proof = prove(connection, file, Purpose.STAND_IN);
+        Optional<String> proof = prove(connection.apiWith("none"), file, Purpose.STAND_IN);
         if (proof.isEmpty()) {
             return Optional.empty();
         }
@@ -66,8 +66,8 @@ final class AuthorityKey {
     }
 
     /** Signs nothing unless the cluster offers a challenge. */
-    private static Optional<String> prove(Connection connection, Path file, Purpose purpose) throws IOException {
-        Api.Response offer = connection.apiWith("none").read(OwnersProof.CHALLENGE_PATH);
+    private static Optional<String> prove(Api api, Path file, Purpose purpose) throws IOException {
+        Api.Response offer = api.read(OwnersProof.CHALLENGE_PATH);
         if (offer.status() == 409) {
             return Optional.empty();
         }
@@ -89,11 +89,14 @@ final class AuthorityKey {
         if (file == null) {
             throw Failure.misuse("this takes the cluster's admin/ca.key: give --dir or --key");
         }
-        Api api = connection.api(Role.OPERATOR);
-        prove(connection, file, Purpose.CLAIM).ifPresent(proof -> api.admin(new AdminRequest.Claim(proof)));
+        claim(connection.api(Role.OPERATOR), file);
         Path dir = connection.dir();
         if (dir != null) {
             new ClusterDirectory(dir).spendPermits();
         }
+    }
+
+    static void claim(Api operator, Path file) throws IOException {
+        prove(operator, file, Purpose.CLAIM).ifPresent(proof -> operator.admin(new AdminRequest.Claim(proof)));
     }
 }

@@ -2,16 +2,10 @@ package hushcount.cli.admin;
 
 import hushcount.cli.api.Api;
 import hushcount.cli.api.CatalogueUpload;
-import hushcount.cli.api.Failure;
-import hushcount.cli.send.CsvOptions;
-import hushcount.cli.send.FieldNames;
 import hushcount.cli.send.Totals;
-import hushcount.server.catalogue.Catalogue;
 import hushcount.server.identity.Role;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -46,51 +40,29 @@ final class CatalogueCommand {
                             description = "The key field that it describes (default: the first, such as track).")
                     @Nullable
                     String field,
-            @Option(
-                            names = "--field",
-                            paramLabel = "FIELD=NAME",
-                            description = "The file's name for a column, such as track=isrc or 'title=Track Name'.")
-                    @Nullable
-                    List<String> names,
-            @Option(
-                            names = "--split",
-                            paramLabel = "COLUMN=SEPARATOR",
-                            description =
-                                    "What stands between several names in one cell, such as 'artist=, '. [] reads cells such as {Ada} and [Ada] as lists. With nothing after the = no cell is split (default: '; ' in artist, label and released).")
-                    @Nullable
-                    List<String> separators,
-            @Option(
-                            names = "--date-format",
-                            paramLabel = "PATTERN",
-                            description =
-                                    "For release dates that do not start with their year, such as M/d/yyyy or 'M/d/yy from 1940'.")
-                    @Nullable
-                    String dateFormat,
-            @Option(names = "--keep-spaces", description = "Spaces around a track's id are part of it.")
-                    boolean keepsSpaces,
-            @Mixin CsvOptions csv)
+            @Mixin CatalogueOptions options)
             throws IOException {
-        Map<String, String> query = new LinkedHashMap<>(FieldNames.parse(names == null ? List.of() : names));
+        Map<String, String> query = options.query();
         if (field != null) {
             query.put("_field", field);
         }
-        for (String option : separators == null ? List.<String>of() : separators) {
-            String[] parts = option.split("=", 2);
-            if (parts.length < 2
-                    || !Catalogue.DETAILS.contains(parts[0])
-                    || query.put("_split_" + parts[0], parts[1]) != null) {
-                throw Failure.misuse("--split takes one COLUMN=SEPARATOR for each of %s, such as 'artist=, '"
-                        .formatted(String.join(", ", Catalogue.DETAILS)));
-            }
-        }
-        if (dateFormat != null) {
-            query.put("_date_format", dateFormat);
-        }
-        if (keepsSpaces) {
-            query.put("_keep_spaces", "true");
-        }
-        csv.forQuery().ifPresent(habits -> query.put("_csv", habits));
         print(CatalogueUpload.send(api(), file, query));
+    }
+
+    @Command(
+            name = "update",
+            header = "Add, change and withdraw some records.",
+            description =
+                    "All of the file takes effect at once, or none of it. A track's records in it replace all that the track had.")
+    void update(
+            @Parameters(
+                            paramLabel = "FILE",
+                            description =
+                                    "Whole records, as for store. One whose column withdrawn is true takes its track out.")
+                    Path file,
+            @Mixin CatalogueOptions options)
+            throws IOException {
+        print(CatalogueUpload.update(api(), file, options.query()));
     }
 
     @Command(name = "show", header = "Say what the catalogue holds.")
@@ -99,8 +71,15 @@ final class CatalogueCommand {
     }
 
     @Command(name = "remove", header = "Remove the catalogue.")
-    void remove() throws IOException {
-        print(api().order(CatalogueUpload.PATH + "/remove", Map.of()).require());
+    void remove(
+            @Option(
+                            names = "--forget",
+                            description =
+                                    "Also give up the records that earlier days were counted with. Their rollups may then read 0 for a key that they lacked.")
+                    boolean forgets)
+            throws IOException {
+        print(api().order(CatalogueUpload.PATH + "/remove" + (forgets ? "?forget=true" : ""), Map.of())
+                .require());
     }
 
     private Api api() throws IOException {

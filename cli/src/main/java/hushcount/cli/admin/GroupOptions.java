@@ -4,12 +4,18 @@ import hushcount.cli.api.Failure;
 import hushcount.server.identity.SignOn;
 import hushcount.server.identity.Token;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The group at a sign-on provider that a token is for. */
 final class GroupOptions {
-    @Option(names = "--group", required = true, paramLabel = "GROUP", description = "The group, as ID tokens name it.")
-    String group = "";
+    @Option(
+            names = "--group",
+            paramLabel = "GROUP",
+            description = "The group, as ID tokens name it. It may be left out with --where label=@CLAIM.")
+    @Nullable
+    String group;
 
     @Option(
             names = "--issuer",
@@ -38,9 +44,9 @@ final class GroupOptions {
             description = "Further scopes to ask the provider for, such as groups,offline_access.")
     List<String> scopes = List.of();
 
-    Token receive(Token token) {
+    Token receive(Token token, Map<String, String> whereFrom) {
         try {
-            return token.forGroup(new SignOn(issuer, client, claim, group, scopes));
+            return token.forGroup(new SignOn(issuer, client, claim, group, scopes, whereFrom));
         } catch (IllegalArgumentException e) {
             throw Failure.misuse(String.valueOf(e.getMessage()));
         }

@@ -62,7 +62,7 @@ final class TokenCommand {
                             names = "--where",
                             paramLabel = "NAME=VALUE",
                             description =
-                                    "An analyst reads only keys with this label, artist, album or key field. Repeat a name to allow several values.")
+                                    "An analyst reads only keys with this label, artist, album or key field. Repeat a name to allow several values. With a sign-on, label=@CLAIM takes each person's from that claim, and @@ stands for a value's own @.")
                     @Nullable
                     List<String> where,
             @Option(
@@ -84,7 +84,9 @@ final class TokenCommand {
                     GroupOptions group,
             @Mixin AuthorityKey key)
             throws IOException {
-        Grant grant = grantOf(where == null ? List.of() : where, seeAhead, rate);
+        List<String> conditions = new ArrayList<>(where == null ? List.of() : where);
+        Map<String, String> whereFrom = group == null ? Map.of() : takeClaims(conditions);
+        Grant grant = grantOf(conditions, seeAhead, rate);
         if (role != Role.ANALYST && !grant.equals(Grant.USUAL)) {
             throw Failure.misuse("--where, --see-ahead and --rate are for an analyst's token");
         }
@@ -93,8 +95,27 @@ final class TokenCommand {
         Token token = Token.of(name, role, secret).expiringAt(expires).granted(grant);
         key.inPlaceOfUnknownToken(admin.connection)
                 .orElse(admin.connection.api(Role.OPERATOR))
-                .admin(new AdminRequest.CreateToken(group == null ? token : group.receive(token)));
-        System.out.println(group == null ? secret : "Members of " + group.group + " can now sign in as " + name + ".");
+                .admin(new AdminRequest.CreateToken(group == null ? token : group.receive(token, whereFrom)));
+        System.out.println(
+                group == null
+                        ? secret
+                        : (group.group == null ? "Those with the claim" : "Members of " + group.group)
+                                + " can now sign in as " + name + ".");
+    }
+
+    /** Takes out the conditions that name a claim, and gives the others their own @ back. */
+    private static Map<String, String> takeClaims(List<String> conditions) {
+        Map<String, String> claims = new HashMap<>();
+        conditions.removeIf(condition -> {
+            boolean namesClaim = condition.matches("[^=]*=@(?!@).*");
+            String[] parts = condition.split("=@", 2);
+            if (namesClaim && claims.put(parts[0], parts[1]) != null) {
+                throw Failure.misuse("--where takes one claim for " + parts[0]);
+            }
+            return namesClaim;
+        });
+        conditions.replaceAll(condition -> condition.replaceFirst("^([^=]*=)@@", "$1@"));
+        return claims;
     }
 
     private static Grant grantOf(List<String> conditions, boolean seeAhead, @Nullable Integer rate) {

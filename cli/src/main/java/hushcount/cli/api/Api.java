@@ -230,7 +230,7 @@ public final class Api {
 
     /** A proxy answers 502 or 504 while its node is away. */
     private static boolean asksToRetry(int status) {
-        return status == 429 || status == 502 || status == 503 || status == 504;
+        return status == 408 || status == 429 || status == 502 || status == 503 || status == 504;
     }
 
     /** Carries out an operator's request, waiting out a failover. */

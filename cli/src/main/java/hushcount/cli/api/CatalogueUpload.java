@@ -12,7 +12,7 @@ import java.util.Map;
 import java.util.zip.GZIPOutputStream;
 import tools.jackson.databind.JsonNode;
 
-/** Replaces a cluster's catalogue. The node reads the file, so there is one parser for commands and for HTTP. */
+/** Replaces or updates a cluster's catalogue. The node reads the file, so there is one parser for commands and for HTTP. */
 public final class CatalogueUpload {
     public static final String PATH = "/v1/catalogue";
     private static final int BUFFER_BYTES = 1 << 16;
@@ -22,22 +22,31 @@ public final class CatalogueUpload {
 
     /** Prints the node's warnings about the file, and returns what the catalogue now holds. */
     public static JsonNode send(Api operator, Path file, Map<String, String> query) throws IOException {
+        return upload(operator, file, Api.withQuery(PATH, query));
+    }
+
+    /** The same for a file of changes. */
+    public static JsonNode update(Api operator, Path file, Map<String, String> query) throws IOException {
+        return upload(operator, file, Api.withQuery(PATH + "/update", query));
+    }
+
+    private static JsonNode upload(Api operator, Path file, String target) throws IOException {
         if (!Files.isRegularFile(file)) {
             throw new Failure(file + " is not a file");
         }
         if (ParquetLines.isParquet(file)) {
-            return sendParquet(operator, file, query);
+            return sendParquet(operator, file, target);
         }
         try (InputStream in = Files.newInputStream(file)) {
             String encoding = Arrays.equals(in.readNBytes(GZIP.length), GZIP) ? "gzip" : "identity";
-            JsonNode stored = operator.order(Api.withQuery(PATH, query), file, Map.of("Content-Encoding", encoding));
+            JsonNode stored = operator.order(target, file, Map.of("Content-Encoding", encoding));
             stored.path("warnings").forEach(warning -> System.err.println(warning.asString()));
             return stored;
         }
     }
 
     /** A node reads a body as it comes, and Parquet is read from its end. The upload may be repeated, so it needs a file. */
-    private static JsonNode sendParquet(Api operator, Path file, Map<String, String> query) throws IOException {
+    private static JsonNode sendParquet(Api operator, Path file, String target) throws IOException {
         Path lines = Files.createTempFile("hushcount-", ".ndjson.gz");
         try {
             try (InputStream in = ParquetLines.open(file);
@@ -46,7 +55,7 @@ public final class CatalogueUpload {
             } catch (BadInputException e) {
                 throw new Failure(file.toString(), e);
             }
-            return send(operator, lines, query);
+            return upload(operator, lines, target);
         } finally {
             Files.delete(lines);
         }

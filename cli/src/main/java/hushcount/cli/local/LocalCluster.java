@@ -12,6 +12,7 @@ import hushcount.client.HushcountClient;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.admin.Status;
 import hushcount.server.identity.Ceiling;
+import hushcount.server.identity.Genesis;
 import hushcount.server.identity.NodeAddress;
 import hushcount.server.identity.NodeDirectory;
 import hushcount.server.identity.Role;
@@ -73,6 +74,7 @@ public final class LocalCluster implements AutoCloseable {
         private Settings settings = Settings.DEFAULT;
         private @Nullable Ceiling ceiling;
         private @Nullable Instant testClock;
+        private @Nullable Genesis original;
         private boolean tls;
         private List<String> javaOptions = List.of();
         private Duration patience = Duration.ofMinutes(2);
@@ -117,6 +119,12 @@ public final class LocalCluster implements AutoCloseable {
             return this;
         }
 
+        /** It can exchange closed days with that cluster, and like one that replaces a lost cluster, plans no day until it is told to begin. */
+        public Builder standingInFor(Genesis other) {
+            original = other;
+            return this;
+        }
+
         /** Serves HTTPS, as a cluster of several machines does. */
         public Builder tls() {
             tls = true;
@@ -143,10 +151,10 @@ public final class LocalCluster implements AutoCloseable {
                 ClusterDirectory directory = new ClusterDirectory(dir);
                 boolean resuming = directory.exists();
                 if (!resuming) {
-                    directory.create(addresses(), settings, ceiling, testClock, !tls);
+                    create(directory);
                 }
                 cluster = new LocalCluster(this, directory, lock);
-                cluster.launch(resuming);
+                cluster.launch(resuming, original == null ? CATCH_UP_PATIENCE : Duration.ZERO);
                 return cluster;
             } catch (IOException | RuntimeException e) {
                 if (cluster != null) {
@@ -157,6 +165,16 @@ public final class LocalCluster implements AutoCloseable {
                     Directories.deleteTree(dir);
                 }
                 throw e;
+            }
+        }
+
+        private void create(ClusterDirectory directory) throws IOException {
+            Genesis other = original;
+            if (other == null) {
+                directory.create(addresses(), settings, ceiling, testClock, !tls);
+            } else {
+                directory.create(addresses(), settings, testClock, !tls, genesis -> genesis.countingLike(other));
+                directory.spendPermits();
             }
         }
 
@@ -212,7 +230,7 @@ public final class LocalCluster implements AutoCloseable {
                 .toList();
     }
 
-    private void launch(boolean resuming) throws IOException {
+    private void launch(boolean resuming, Duration forCatchingUp) throws IOException {
         Runtime.getRuntime().addShutdownHook(stopOnExit);
         startNodes();
         if (resuming && !nodes.isEmpty()) {
@@ -222,7 +240,7 @@ public final class LocalCluster implements AutoCloseable {
         // Until its copies have heard from their peers, a cluster cannot spare a node. One that needs its operator
         // never gets that far, and must still be served.
         Api operator = api(Role.OPERATOR);
-        Deadline.after(CATCH_UP_PATIENCE).await(() -> holds(() -> isCaughtUp(operator.status())));
+        Deadline.after(forCatchingUp).await(() -> holds(() -> isCaughtUp(operator.status())));
         List<ListedNode> listed = nodes.stream()
                 .map(node -> new ListedNode(
                         node.id(),

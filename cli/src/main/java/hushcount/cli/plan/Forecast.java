@@ -59,12 +59,16 @@ public record Forecast(
 
     /** The same for a day with known keys, as {@link Releases#knowing} takes them. */
     public static Forecast of(Simulation simulation, Trial trial, Map<Long, Double> knownKeys) {
-        Score total =
-                simulation
-                        .forEachKey(() -> new Score(new Releases(simulation, trial).knowing(knownKeys)), Score::add)
-                        .stream()
-                        .reduce(Score::merge)
-                        .orElseThrow();
+        return of(simulation, trial, knownKeys, 1);
+    }
+
+    /** The same, scoring one minute in so many. */
+    public static Forecast of(Simulation simulation, Trial trial, Map<Long, Double> knownKeys, int step) {
+        Score total = simulation
+                .forEachKey(() -> new Score(new Releases(simulation, trial).knowing(knownKeys), step), Score::add)
+                .stream()
+                .reduce(Score::merge)
+                .orElseThrow();
         return of(simulation, trial, total.estimates, total.counts, total.listed);
     }
 
@@ -97,11 +101,15 @@ public record Forecast(
 
     private static final class Score {
         private final Releases releases;
-        private final UsefulShare estimates = new UsefulShare();
-        private final UsefulShare counts = new UsefulShare();
+        private final UsefulShare estimates;
+        private final UsefulShare counts;
+        private final int step;
         private long listed;
 
-        Score(Releases releases) {
+        Score(Releases releases, int step) {
+            this.step = step;
+            estimates = new UsefulShare(step);
+            counts = new UsefulShare(step);
             this.releases = releases;
         }
 
@@ -110,7 +118,7 @@ public record Forecast(
             if (first < MINUTES) {
                 listed += key.weight();
                 counts.add(key, first, releases.counts());
-                estimates.add(key, first, releases.estimates(key, first));
+                estimates.add(key, first, releases.estimates(key.group(), first, step));
             }
         }
 

@@ -1,7 +1,7 @@
 package hushcount.cli.plan;
 
 import hushcount.formats.Minutes;
-import hushcount.privacy.ListingLadder;
+import hushcount.privacy.ListingThreshold;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.Rise;
 import hushcount.privacy.TallyRule;
@@ -212,7 +212,7 @@ final class Projection {
             int first = publish(key, shrink);
             if (first < MINUTES) {
                 int group = key.group();
-                double lean = new SplittableRandom(key.key()).nextGaussian() * ListingLadder.SPREAD_PER_REFUSED;
+                double lean = new SplittableRandom(key.key()).nextGaussian() * ListingThreshold.SPREAD_PER_REFUSED;
                 for (int minute = first; minute < MINUTES; minute++) {
                     double refused = 1 - (double) counted[trial][group][minute] / Math.max(1, raw[group][minute]);
                     keyRaw[minute] = Math.round(keyRaw[minute] * Math.max(0, 1 + lean * refused));

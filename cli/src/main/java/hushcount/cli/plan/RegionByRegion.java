@@ -64,7 +64,13 @@ public final class RegionByRegion {
         Audience audience = Audience.generated(model, sampleEvents);
         Trial everyone = Trial.run(Calibration.of(today), audience.sample(), audience.scale(), seed);
         return PlannedDay.after(
-                everyone, audience.scale(), listed, unlisted, everyone.dayAfter(audience.scale()), List.of());
+                everyone,
+                audience.scale(),
+                listed,
+                unlisted,
+                everyone.dayAfter(audience.scale()),
+                model.shape().tracks(),
+                List.of());
     }
 
     /** Takes the counts from which the next day is planned, of the keys that have at least as many events as their noise. */

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The product's own caps under one setting, as a bounding of the keys that a {@link Population} follows. */
 public final class Trial implements Bounding {
@@ -240,6 +241,19 @@ public final class Trial implements Bounding {
         if (!plan.calibration().parameters().caps().selfSet()) {
             return plan.calibration().parameters();
         }
+        Parameters today = plan.calibration().parameters();
+        return CapChooser.choose(
+                today,
+                new CapChooser.Yesterday(today.caps(), plan.calibration().rises(), publishedActivity(scale), true),
+                CapChooser.Memory.UNLIMITED);
+    }
+
+    /** As the next day's plan reads it. Null under fixed caps, which count none. */
+    @Nullable
+    Activity publishedActivity(double scale) {
+        if (!plan.calibration().parameters().caps().selfSet()) {
+            return null;
+        }
         Publisher publisher = new Publisher(plan, prices);
         List<byte[]> keys = Activity.keys();
         List<Long> published = IntStream.range(0, keys.size())
@@ -250,15 +264,7 @@ public final class Trial implements Bounding {
                         Activity.MINUTE,
                         activity(level, scale)[Activity.MINUTE]))
                 .toList();
-        Parameters today = plan.calibration().parameters();
-        return CapChooser.choose(
-                today,
-                new CapChooser.Yesterday(
-                        today.caps(),
-                        plan.calibration().rises(),
-                        Activity.published(plan.calibration(), published),
-                        true),
-                CapChooser.Memory.UNLIMITED);
+        return Activity.published(plan.calibration(), published);
     }
 
     /** The exact running number of listeners who have reached a level of {@link Activity}, or past those, of sampled events. */

@@ -6,7 +6,7 @@ import static hushcount.privacy.Tree.MINUTES;
  * the rows that are. */
 public final class UsefulShare {
     /** It shares no factor with the 32 minutes between anchors, so every phase of the noise is scored. */
-    static final int QUICK_STEP = 13;
+    public static final int QUICK_STEP = 13;
 
     private final int step;
     private final double[] useful = new double[MINUTES];

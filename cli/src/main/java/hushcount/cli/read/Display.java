@@ -21,6 +21,9 @@ final class Display {
     @Option(names = "--format", paramLabel = "FORMAT", description = "table (the default), json, ndjson or csv.")
     Format format = Format.TABLE;
 
+    /** Whether the rows have a period's change beside their totals, and CSV is to have that figure first. */
+    boolean leadsWithPeriod;
+
     /**
      * @param fields the values that the user typed
      * @param types those that the question was limited to, if any
@@ -81,7 +84,10 @@ final class Display {
 
     private void show(Api api, Api.Response response, Asked asked) {
         if (format != Format.TABLE) {
-            System.out.print(response.text());
+            System.out.print(
+                    format == Format.CSV && leadsWithPeriod
+                            ? PeriodCsv.withFigures(response.text(), Answer.areOfListeners(response))
+                            : response.text());
             EarlierRelease.noteOn(response.headers()).ifPresent(System.err::println);
             return;
         }

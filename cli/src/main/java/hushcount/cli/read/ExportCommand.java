@@ -9,6 +9,7 @@ import hushcount.cli.api.StandardOutput;
 import hushcount.cli.api.Times;
 import hushcount.cli.api.WholeFile;
 import hushcount.cli.kafka.Kafka;
+import hushcount.cli.read.postgres.PostgresExport;
 import hushcount.formats.output.RowFormat;
 import hushcount.server.identity.Role;
 import java.io.IOException;
@@ -18,6 +19,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -26,12 +28,13 @@ import org.apache.kafka.common.KafkaException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
         name = "export",
-        header = "Write whole releases as NDJSON, CSV or Parquet, or to Kafka.",
+        header = "Write whole releases as NDJSON, CSV or Parquet, or to Kafka or PostgreSQL.",
         description = "A release holds every listed key's row. A file appears only once it is complete. Needs an"
                 + " analyst token.",
         footer = {
@@ -41,7 +44,8 @@ import picocli.CommandLine.Option;
             "  hushcount export --from 2026-03-06T00:00:00Z --follow --format parquet --out releases",
             "  hushcount export --key track --from 2026-03-01 --every 1d --since 1d --format csv --out days",
             "  hushcount export label=Harbour --per 1d --from 2026-03-02 --to 2026-03-08 --out week.parquet",
-            "  hushcount export --kafka kafka1:9092 --topic releases --follow"
+            "  hushcount export --kafka kafka1:9092 --topic releases --follow",
+            "  hushcount export --to 'jdbc:postgresql://db/counts?user=hushcount' --label Harbour --follow"
         },
         sortOptions = false)
 public final class ExportCommand implements Callable<Integer> {
@@ -59,11 +63,18 @@ public final class ExportCommand implements Callable<Integer> {
 
     @Option(
             names = "--to",
-            paramLabel = "TIME",
-            converter = Times.AsTyped.class,
-            description = "The last release of the range, or its last date (default: the latest).")
+            paramLabel = "TIME|URL",
+            converter = TimeOrUrl.class,
+            description = "The last release of the range, or its last date (default: the latest). Or a URL that starts"
+                    + " with jdbc:postgresql://, to keep tables in that database.")
     @Nullable
     String toText;
+
+    @Option(
+            names = "--label",
+            paramLabel = "NAME",
+            description = "In PostgreSQL, also keep each day of all this label's tracks, listed or not. Repeatable.")
+    List<String> labels = List.of();
 
     @Option(
             names = "--every",
@@ -115,9 +126,24 @@ public final class ExportCommand implements Callable<Integer> {
     private @Nullable Instant from;
     private @Nullable Instant to;
 
+    static final class TimeOrUrl implements ITypeConverter<String> {
+        @Override
+        public String convert(String text) {
+            return PostgresExport.isUrl(text) ? text : new Times.AsTyped().convert(text);
+        }
+    }
+
     @Override
     public Integer call() throws IOException {
         Api api = connection.api(Role.ANALYST);
+        from = fromText == null ? null : Times.from(fromText);
+        if (toText != null && PostgresExport.isUrl(toText)) {
+            keepTables(api, toText);
+            return 0;
+        }
+        if (!labels.isEmpty()) {
+            throw Failure.misuse("--label needs --to jdbc:postgresql://HOST/DATABASE. To filter, write label=NAME.");
+        }
         if (periods != null) {
             if (fromText == null
                     || follow
@@ -128,7 +154,6 @@ public final class ExportCommand implements Callable<Integer> {
             write(periods.rows(api, keys, fromText, toText, format()));
             return 0;
         }
-        from = fromText == null ? null : Times.from(fromText);
         to = toText == null ? null : Times.through(toText, ZoneOffset.UTC);
         Download download = new Download(api, keys.question(), format());
         if (kafka != null) {
@@ -180,6 +205,17 @@ public final class ExportCommand implements Callable<Integer> {
         } catch (KafkaException e) {
             throw Kafka.failure(e);
         }
+    }
+
+    private void keepTables(Api api, String url) throws IOException {
+        if (!keys.filters.isEmpty()
+                || Stream.of(minute, every, since, out, format, kafka, periods, keys.search)
+                        .anyMatch(Objects::nonNull)) {
+            throw Failure.misuse("a database takes only --key, --label, --from and --follow."
+                    + " To copy fewer keys, use a token with a scope.");
+        }
+        new PostgresExport(api, url, keys.key, labels, follow)
+                .run(from, () -> first(api), (first, sink) -> run(api, new ReleaseWalk(api, first, sink)));
     }
 
     private Instant first(Api api) {

@@ -171,6 +171,7 @@ public final class GetCommand implements Callable<Integer> {
             comparison.print(api, Question.about(key).parameters(), options(), display.format);
             return 0;
         }
+        display.leadsWithPeriod = since != null && against == null;
         String path = series ? "/v1/series" : against != null ? "/v1/movers" : "/v1/counts";
         if (file != null || against != null || sumOnly || !groupBy.isEmpty()) {
             display.print(api, path, body(api, series), Question.about(key).parameters());

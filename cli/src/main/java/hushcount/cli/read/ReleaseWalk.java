@@ -25,6 +25,9 @@ public final class ReleaseWalk {
 
         /** The rest of an abandoned day has no releases. */
         default void passUnpublished(Instant minute) throws IOException {}
+
+        /** Every minute so far has been handed over. It comes again and again while the next is awaited. */
+        default void caughtUp() throws IOException {}
     }
 
     private final Api api;
@@ -78,9 +81,13 @@ public final class ReleaseWalk {
 
     /** The last minute must be published already. */
     void through(Instant last) throws IOException {
-        if (next.isAfter(last)) {
-            return;
+        if (!next.isAfter(last)) {
+            handOver(last);
         }
+        sink.caughtUp();
+    }
+
+    private void handOver(Instant last) throws IOException {
         String path =
                 Question.about(List.of()).with("from", next).with("to", last).at("/v1/releases/stream");
         for (String line :

@@ -1,33 +1,43 @@
 package hushcount.cli.replay;
 
 import hushcount.cli.send.Destination;
+import hushcount.cli.send.Progress;
 import hushcount.cli.send.Receipt;
 import hushcount.cli.send.Refusals;
 import hushcount.cli.send.Row;
+import hushcount.cli.send.RowRules;
 import hushcount.cli.send.Totals;
 import hushcount.formats.Minutes;
 import java.io.IOException;
-import java.time.LocalDate;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
-import org.jspecify.annotations.Nullable;
 
-/** Spools the events of the wanted days, and accounts for every other record. */
+/** Keeps the events of the wanted time, and accounts for every other record. */
 final class Intake implements Destination {
-    private final Spool spool;
+    private final Keeper keeper;
     private final Totals totals;
     private final Refusals refusals;
-    private final long firstDay;
-    private final long lastDay;
+    private final long firstMillis;
+    private final long endMillis;
     private final AtomicLong read = new AtomicLong();
-    private long onOtherDays;
+    private long atOtherTimes;
 
-    Intake(Spool spool, Totals totals, Refusals refusals, @Nullable LocalDate from, @Nullable LocalDate to) {
-        this.spool = spool;
+    interface Keeper {
+        void add(Row row) throws IOException;
+    }
+
+    Intake(Keeper keeper, Totals totals, Refusals refusals, long firstMillis, long endMillis) {
+        this.keeper = keeper;
         this.totals = totals;
         this.refusals = refusals;
-        firstDay = from == null ? Long.MIN_VALUE : from.toEpochDay();
-        lastDay = to == null ? Long.MAX_VALUE : to.toEpochDay();
+        this.firstMillis = firstMillis;
+        this.endMillis = endMillis;
+    }
+
+    void read(PastEvents.Input sources, RowRules rules) throws IOException {
+        try (Progress _ = new Progress(() -> "Sorting: " + Totals.grouped(read.get()) + " records read")) {
+            sources.forEach(source -> source.sendTo(this, rules));
+        }
     }
 
     @Override
@@ -42,10 +52,10 @@ final class Intake implements Destination {
             refusals.add(row.asInvalid());
             return;
         }
-        if (day < firstDay || day > lastDay) {
-            onOtherDays++;
+        if (row.timeMillis() < firstMillis || row.timeMillis() >= endMillis) {
+            atOtherTimes++;
         } else {
-            spool.add(row);
+            keeper.add(row);
         }
     }
 
@@ -60,11 +70,7 @@ final class Intake implements Destination {
         return Receipt.FINAL.atOnce();
     }
 
-    long read() {
-        return read.get();
-    }
-
-    long onOtherDays() {
-        return onOtherDays;
+    long atOtherTimes() {
+        return atOtherTimes;
     }
 }

@@ -47,7 +47,6 @@ import tools.jackson.databind.node.ObjectNode;
         footer = {"", "Example:", "  hushcount replay plays.csv.gz --out releases --every 1h --format parquet"},
         sortOptions = false)
 public final class ReplayCommand implements Callable<Integer> {
-    private static final int SPOOL_MEMORY_BYTES = 32 << 20;
     private static final int MOST_DAYS = 3660;
 
     @CommandLine.Parameters(paramLabel = "FILE", arity = "1..*", description = "The files, or - for standard input.")
@@ -113,16 +112,19 @@ public final class ReplayCommand implements Callable<Integer> {
         List<String> fields = settings.privacy().fields();
         RowRules rules = RowRules.fixed(layout, fields, true);
         try (Refusals refusals = refused.open(sources);
-                Spool spool = new Spool(fields, refusals.needsRecords(), SPOOL_MEMORY_BYTES)) {
-            Intake intake = new Intake(spool, totals, refusals, from, to);
-            try (Progress _ = new Progress(() -> "Sorting: " + Totals.grouped(intake.read()) + " records read")) {
-                sources.forEach(source -> source.sendTo(intake, rules));
-            }
+                Spool spool = new Spool(fields, refusals.needsRecords(), Spool.MEMORY_BYTES)) {
+            Intake intake = new Intake(
+                    spool::add,
+                    totals,
+                    refusals,
+                    from == null ? Long.MIN_VALUE : midnightOf(from),
+                    to == null ? Long.MAX_VALUE : midnightOf(to.plusDays(1)));
+            intake.read(sources::forEach, rules);
             requireCreatable(out.normalize());
             DayChoice choice = new DayChoice(spool.finish(), number(from), number(to));
             Replay.Output output = new Replay.Output(out, format, (int) every.toMinutes());
             Replay.Result result = new Replay(spool, choice, settings, catalogue, output).run(totals, refusals);
-            printTotals(intake.onOtherDays());
+            printTotals(intake.atOtherTimes());
             writeManifest(result, settings.privacy());
             explain(result, spool.events(), settings.privacy());
         }
@@ -160,6 +162,10 @@ public final class ReplayCommand implements Callable<Integer> {
         if (!Files.exists(folder)) {
             Files.delete(Files.createDirectories(folder));
         }
+    }
+
+    private static long midnightOf(LocalDate day) {
+        return Minutes.startMillis(Minutes.firstOf((int) day.toEpochDay()));
     }
 
     private static @Nullable Integer number(@Nullable LocalDate day) {

@@ -4,7 +4,6 @@ import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import hushcount.cli.send.Destination;
 import hushcount.cli.send.Row;
 import hushcount.formats.Minutes;
 import hushcount.wire.ByteReader;
@@ -28,6 +27,8 @@ import java.util.TreeMap;
  * the moment that it is opened, so not even a kill leaves listeners' data behind.
  */
 final class Spool implements Closeable {
+    static final int MEMORY_BYTES = 32 << 20;
+
     private final FileChannel file =
             FileChannel.open(Files.createTempFile("hushcount-", ".spool"), READ, WRITE, DELETE_ON_CLOSE);
     private final TreeMap<Integer, Minute> minutes = new TreeMap<>();
@@ -94,7 +95,7 @@ final class Spool implements Closeable {
         return events;
     }
 
-    void sendTo(Destination destination, Minute minute) throws IOException {
+    void sendTo(Intake.Keeper destination, Minute minute) throws IOException {
         for (Extent extent : minute.extents) {
             ByteReader in = new ByteReader(
                     Channels.newInputStream(file.position(extent.start())).readNBytes(extent.length()));

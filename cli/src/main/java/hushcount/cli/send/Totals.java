@@ -69,7 +69,7 @@ public final class Totals {
         return VERDICTS.stream().filter(Verdict::refused).mapToLong(this::of).sum();
     }
 
-    synchronized long unanswered() {
+    public synchronized long unanswered() {
         return read - skipped - deleted - acknowledged() - refused();
     }
 

@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -79,6 +80,16 @@ public record ClusterDirectory(Path root) {
             @Nullable Instant testClock,
             boolean plainHttp)
             throws IOException {
+        create(nodes, settings, testClock, plainHttp, genesis -> genesis.under(ceiling));
+    }
+
+    public void create(
+            List<NodeAddress> nodes,
+            Settings settings,
+            @Nullable Instant testClock,
+            boolean plainHttp,
+            UnaryOperator<Genesis> finish)
+            throws IOException {
         if (exists()) {
             throw new Failure(
                     root + " holds a cluster already, and its keys are never overwritten. Give another --dir.");
@@ -90,8 +101,8 @@ public record ClusterDirectory(Path root) {
         List<Token> tokens = Stream.of(Role.INGEST, Role.ANALYST, Role.OPERATOR)
                 .map(role -> Token.of(role.name().toLowerCase(Locale.ROOT), role, secrets.of(role)))
                 .toList();
-        Genesis genesis = Genesis.create(nodes, settings, tokens, testClock == null ? null : testClock.toEpochMilli())
-                .under(ceiling);
+        Genesis genesis = finish.apply(
+                Genesis.create(nodes, settings, tokens, testClock == null ? null : testClock.toEpochMilli()));
 
         // Written aside, so that an interrupted run leaves no half of a cluster.
         ClusterDirectory draft = new ClusterDirectory(root.resolve(".draft"));

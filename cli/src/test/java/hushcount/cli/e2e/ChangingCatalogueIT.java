@@ -57,6 +57,7 @@ class ChangingCatalogueIT {
     private LocalCluster cluster;
     private Api analyst;
     private Api harbour;
+    private Cli cli;
 
     @BeforeAll
     void listen(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path work) throws IOException {
@@ -66,10 +67,10 @@ class ChangingCatalogueIT {
                 .javaOptions(LocalCluster.QUICK_START)
                 .start();
         analyst = cluster.api(Role.ANALYST);
-        String token = Cli.in(work)
+        cli = Cli.in(work)
                 .with("HUSHCOUNT_URL", cluster.urls().getFirst().toString())
-                .with("HUSHCOUNT_TOKEN", cluster.token(Role.OPERATOR))
-                .run("admin", "token", "create", "harbour", "--role", "analyst", "--where", "label=Harbour")
+                .with("HUSHCOUNT_TOKEN", cluster.token(Role.OPERATOR));
+        String token = cli.run("admin", "token", "create", "harbour", "--role", "analyst", "--where", "label=Harbour")
                 .ok()
                 .strip();
         harbour = cluster.api(cluster.nodes().getFirst(), token);
@@ -186,6 +187,31 @@ class ChangingCatalogueIT {
                         .findValues("change"))
                 .map(JsonNode::asInt)
                 .containsExactly(FANS, FANS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"track=solo", "artist=Bo", "artist=Bo --group-by track"})
+    void aPeriodsCsvLeadsWithThePeriodsFigure(String key) {
+        assertThat(cli.run((Object[]) ("get region=US --since 2d --format csv " + key).split(" "))
+                        .ok())
+                .containsPattern(
+                        "^[a-z_,]*figure,figure_low,figure_high,quality,count,.*\n.*,100,[0-9]+,[0-9]*,[a-z ]+,0,");
+    }
+
+    @Test
+    void aSignOnRuleTakesItsLabelsFromAClaim() {
+        String create = "admin token create labels --issuer https://id.example --client c --role ";
+        cli.run((Object[]) (create + "analyst").split(" ")).isMisuse("a group or a scope from a claim");
+        cli.run((Object[]) (create + "operator --where label=@labels").split(" "))
+                .isMisuse("only an analyst's");
+        cli.run((Object[]) (create + "analyst --where label=@labels --where label=Harbour").split(" "))
+                .failsWith("either values or one claim");
+
+        cli.run((Object[]) (create + "analyst --where label=@labels --where artist=@@da").split(" "))
+                .ok();
+
+        assertThat(cli.run("admin", "token", "list").ok())
+                .containsPattern("--where artist=@da +--where label=@labels --issuer");
     }
 
     @Test

@@ -84,7 +84,8 @@ class OfflineIT {
         Files.writeString(work.resolve("plays"), Play.ndjson(plays));
         Files.writeString(work.resolve("rollup.toml"), "rollups = [{key = ['track'], share = 0.5}]");
 
-        Files.writeString(work.resolve("titles.csv"), "track,title\nb,Everywhere\n");
+        // A new release is a known key on the days around its date, whatever was played.
+        Files.writeString(work.resolve("titles.csv"), "track,title,released\nb,Everywhere,2026-03-06\n");
 
         Cli.Run run = replayDays("out", "--config", "rollup.toml", "--catalogue", "titles.csv");
 

@@ -5,7 +5,6 @@ import static java.time.Duration.ofMinutes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.cli.api.CatalogueUpload;
-import hushcount.fixtures.KnownBug;
 import hushcount.fixtures.Lengthy;
 import hushcount.formats.Json;
 import hushcount.server.identity.Role;
@@ -86,15 +85,14 @@ class RestoredEditionsIT {
     void aDayWhoseEditionIsGoneForGoodIsReadByTracks() throws IOException {
         try (Drill drill = new Drill(work, 1, SETTINGS, MIDNIGHT.minus(ofHours(2)))) {
             String before = countAndBackUp(drill);
-            drill.run("admin", "catalogue", "remove").ok();
+            drill.run("admin", "catalogue", "remove", "--forget").ok();
             addToCatalogue(drill, "t4,Fourth");
             assertThat(read(drill)).isEqualTo(before);
         }
     }
 
     @Test
-    @KnownBug(ids = "A340", shownBy = "an album that the day's catalogue lacked")
-    void withoutTracksEitherItIsNotSaidToHaveNoPlays() throws IOException {
+    void afterARemovalAnAlbumThatTheDayLackedIsNotSaidToHaveNoPlays() throws IOException {
         try (Drill drill = new Drill(work, 1, SETTINGS, MIDNIGHT.minus(ofHours(2)))) {
             countAndBackUp(drill);
             drill.run("admin", "catalogue", "remove").ok();

@@ -46,7 +46,7 @@ class SpoolTest {
             }
             assertThat(spool.finish()).containsExactly(0);
             for (Spool.Minute minute : spool.minutesOf(new Days(0, 0))) {
-                spool.sendTo(collector, minute);
+                spool.sendTo(collector::add, minute);
             }
         }
         assertThat(found)

@@ -33,6 +33,7 @@ public final class EventLayout {
     private final BitSet names = new BitSet();
 
     private boolean takesArrays;
+    private int flagSource = UNREAD;
     private boolean hasOneLineRows;
     private Set<CsvHabit> habits = Set.of();
     /** For each of an event's parts, the sources that may hold it, in the order that they are tried. */
@@ -117,6 +118,12 @@ public final class EventLayout {
         return this;
     }
 
+    /** Lets the input's column of this name, if it is read, be JSON's true or false. It must be called before the layout is used. */
+    public EventLayout withFlag(String name) {
+        flagSource = sources.indexOf(name);
+        return this;
+    }
+
     /** Says whether each line of CSV is a row, whatever quote it leaves open. It must be called before the layout is used. */
     public EventLayout withOneLineRows(boolean oneLine) {
         hasOneLineRows = oneLine;
@@ -164,6 +171,10 @@ public final class EventLayout {
     /** Whether only conditions read it. */
     boolean onlySelects(int source) {
         return source >= sourcesOfParts;
+    }
+
+    boolean takesFlag(int source) {
+        return onlySelects(source) || source == flagSource;
     }
 
     int fieldCount() {

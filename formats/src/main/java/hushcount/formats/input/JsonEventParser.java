@@ -203,7 +203,7 @@ public final class JsonEventParser {
     private void take(int source, JsonToken token) {
         Value value = event.open(source);
         boolean fractionalTime = token == JsonToken.VALUE_NUMBER_FLOAT && event.isTime(source);
-        boolean flag = token.isBoolean() && layout.onlySelects(source);
+        boolean flag = token.isBoolean() && layout.takesFlag(source);
         if (token == JsonToken.VALUE_NULL) {
             event.setNull(source);
         } else if (token != JsonToken.VALUE_STRING && token != JsonToken.VALUE_NUMBER_INT && !fractionalTime && !flag) {

@@ -102,6 +102,11 @@ public final class KeyRecords {
         return values.get(field);
     }
 
+    /** Whether the record has the field at all, even if empty. */
+    public boolean has(int field) {
+        return record != null && record.has(record.sourceOfField(field));
+    }
+
     /** The elements of a field that is a JSON array, in a layout {@link EventLayout#withArrays}; else none. */
     public List<String> items(int field) {
         return record == null ? List.of() : record.field(field).items;

@@ -181,10 +181,12 @@ public final class CapChooser {
         // A first rise comes soon after the traffic begins, which may be long after the cluster did.
         boolean whole = yesterday.whole
                 && (yesterday.rises.isEmpty() || yesterday.rises.getFirst().minute() <= LATEST_START_OF_WHOLE_DAY);
-        // One quiet day, or an outage, must not leave the next with far too little.
-        double kept = Math.max(HALF_A_LEVEL * pointsFor(activity, REFUSED_WHEN_FALLING), whole ? points / 2.0 : points);
-        // Points that a rise has only guessed at give way to a whole day's measurement.
-        double fallen = whole && !yesterday.rises.isEmpty() ? yesterday.caps.points() : kept;
+        // One quiet day, or an outage, must not leave the next with far too little. But a guess gives way to a whole
+        // day's measurement.
+        double least = !whole ? points : wasUnmeasured ? 0 : points / 2.0;
+        double fallen = whole && !yesterday.rises.isEmpty()
+                ? yesterday.caps.points()
+                : Math.max(least, HALF_A_LEVEL * pointsFor(activity, REFUSED_WHEN_FALLING));
         double wanted =
                 Math.clamp(Math.max(leastPointsFor(activity), Math.min(points, fallen)), LEAST_POINTS, MOST_POINTS);
         Parameters day = pacedIfTooSmall(

@@ -4,13 +4,11 @@ import hushcount.privacy.Activity;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.Caps;
 import hushcount.privacy.KeyCodec;
-import hushcount.privacy.ListingLadder;
+import hushcount.privacy.ListingThreshold;
 import hushcount.privacy.Lookups;
 import hushcount.privacy.Normal;
 import hushcount.privacy.Parameters;
-import hushcount.privacy.Prices;
 import hushcount.privacy.Require;
-import hushcount.privacy.Rise;
 import hushcount.privacy.Tree;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -20,9 +18,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.PriorityQueue;
-import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses a day's known keys: those whose names are public before it starts. Naming one betrays no listener, so it is
@@ -32,7 +31,7 @@ import java.util.stream.Stream;
  * <p>An <i>item</i> is a value of one field, such as a track. A <i>market</i> is the rest of a key, such as a region.
  */
 public final class KnownKeys {
-    /** In each of the four sets, for each of the parameters' keys. */
+    /** In each of the three sets, for each of the parameters' keys. */
     public static final int MOST_IN_SET = 1 << 18;
 
     /** Of a catalogue's items. A set is chosen on the heap, so items of over 100 characters fill it with fewer keys. */
@@ -41,9 +40,9 @@ public final class KnownKeys {
     /** For the listed rows of the main key and all rollups together: a full set of two fields and 100 characters. */
     static final long MOST_ROW_BYTES = (long) MOST_IN_SET * heapBytesOfRow(2, 100);
 
-    /** The rows, the two lists of a catalogue's items that {@link #choose} takes, and the keys for the prices while their array grows. */
+    /** The rows, the list of releases that {@link #choose} takes, and the keys for the prices while their array grows. */
     public static final long MOST_HEAP_BYTES =
-            MOST_ROW_BYTES + 2 * (48L * MOST_IN_SET + 2L * MOST_CHARACTERS_IN_SET) + 12L * PriceChooser.MOST_KEYS;
+            MOST_ROW_BYTES + 48L * MOST_IN_SET + 2L * MOST_CHARACTERS_IN_SET + 12L * PriceChooser.MOST_KEYS;
 
     /** Noise alone passes this at one of a day's minutes for fewer than one key in 500 million. */
     private static final double CONFIRMING_THRESHOLD = 7;
@@ -54,8 +53,8 @@ public final class KnownKeys {
     /** Listed items in listed markets are nearly all tiny beyond this many for each listed key. */
     private static final int CROSSINGS_PER_ROW = 8;
 
-    /** In standard deviations. Noise alone gives an unlisted key such a count once in 700, and then it only gets a useless price. */
-    private static final double LEAST_LOOKED_UP = 3;
+    /** A look-up costs far less than a known key, which is tested all day. */
+    private static final int MOST_CROSSINGS_LOOKED_UP = CROSSINGS_PER_ROW * MOST_IN_SET;
 
     /** What self-set caps aim for. */
     private static final double USUAL_REFUSED_SHARE = 0.15;
@@ -67,7 +66,7 @@ public final class KnownKeys {
         void key(byte[] key, double deviations);
     }
 
-    private record Row(List<String> values, long count, double scales) {
+    private record Row(List<String> values, long count, double deviations) {
         int heapBytes() {
             return heapBytesOfRow(
                     values.size(), values.stream().mapToInt(String::length).sum());
@@ -85,9 +84,11 @@ public final class KnownKeys {
 
     private final long[] rowBytes = new long[Parameters.MAX_KEYS];
     private final PriceChooser priceChooser = new PriceChooser();
-    private PriceChooser.Choice prices = PriceChooser.Choice.NONE;
-    private ListingLadder mainLadder = ListingLadder.USUAL;
+    private ListingThreshold mainThreshold = ListingThreshold.USUAL;
     private double refusedShare = USUAL_REFUSED_SHARE;
+
+    /** How many times the day before's events today's caps are expected to count. */
+    private double growthOfCounted = 1;
 
     public KnownKeys(Parameters parameters, String itemField) {
         Require.that(canList(parameters), "these settings have no known keys");
@@ -125,13 +126,12 @@ public final class KnownKeys {
     public void addListed(Calibration before, byte[] key, long count) {
         int index = KeyCodec.keyIndex(key, 0);
         List<String> fields = before.parameters().keys().get(index).fields();
+        double stddev = before.stddev(index, Activity.MINUTE);
         for (int keyIndex = 0; keyIndex < rows.size(); keyIndex++) {
             if (fieldsOf(keyIndex).equals(fields)
                     && !parameters.keys().get(keyIndex).standsAlone()) {
                 PriorityQueue<Row> kept = rows.get(keyIndex);
-                double unpricedScale = before.scale(index, Rise.periodAt(before.risesOf(index), Activity.MINUTE))
-                        / Math.sqrt(before.parameters().capsOf(index).meanPrice());
-                Row row = new Row(KeyCodec.decode(key), count, count / unpricedScale);
+                Row row = new Row(KeyCodec.decode(key), count, (double) count / stddev);
                 if (keyIndex == 0 && index == 0) {
                     priceChooser.add(key, count);
                 }
@@ -150,25 +150,37 @@ public final class KnownKeys {
     }
 
     /**
-     * Gives the main keys whose counts of the day before are worth looking up, once all listed rows are in. Prices gain most on keys
-     * that were a little too small to be listed, and those are often a listed item in a smaller market.
+     * Looks up the main keys that may have been a little too small to be listed, once all listed rows and the refused share are in. Those that it finds count as
+     * listed rows. It goes through the catalogue market by market, from the largest, and then through the items that it knows by then in all of them.
+     *
+     * @param catalogue gives each of its items once, played or not. It may end early if time runs out.
+     * @param items how many those are at most
      */
-    public void forEachToLookUp(Calibration before, Consumer<byte[]> lookUp) {
-        if (parameters.caps().canHavePrices()
-                && hasMainKeyOf(before)
-                && fieldsOf(0).contains(itemField)) {
-            // On a heavy day the largest crossings are all listed, and would use up the look-ups.
-            crossings(0, listedItems(), listedMarkets(0))
-                    .filter(priceChooser.addedSoFar().negate())
-                    .limit(mostCrossings())
-                    .forEach(lookUp);
+    public void lookUp(LookUps lookUps, Supplier<Stream<String>> catalogue, long items) {
+        if (!parameters.caps().canHavePrices()
+                || !hasMainKeyOf(lookUps.before())
+                || !fieldsOf(0).contains(itemField)) {
+            return;
         }
+        List<Ranked<List<String>>> markets = listedMarkets(0);
+        // The catalogue adds only the smallest keys, whose rows are the least often right.
+        if (!mainThreshold.isHighest() && parameters.versions().allowsStrongPrices()) {
+            find(
+                    lookUps,
+                    markets.stream().flatMap(market -> catalogue.get().map(item -> encode(0, item, market.value))),
+                    Math.min(LookUps.MOST_OF_CATALOGUE, items * markets.size()));
+        }
+        // On a heavy day the largest crossings are all listed, and would use up the look-ups.
+        find(
+                lookUps,
+                crossings(0, listedItems(), markets)
+                        .filter(priceChooser.addedSoFar().negate()),
+                mostCrossings(MOST_CROSSINGS_LOOKED_UP));
     }
 
-    /** Takes the published count of such a key, unless it was listed. One that stands out from the noise counts as a listed row. */
-    public void addUnlisted(Calibration before, byte[] key, long count) {
-        if ((double) count >= LEAST_LOOKED_UP * before.stddev(0, Activity.MINUTE)) {
-            addListed(before, key, count);
+    private void find(LookUps lookUps, Stream<byte[]> keys, long most) {
+        if (most > 0) {
+            priceChooser.allowFor(lookUps.find(keys, most, (key, count) -> addListed(lookUps.before(), key, count)));
         }
     }
 
@@ -176,26 +188,36 @@ public final class KnownKeys {
         return before.parameters().keys().getFirst().fields().equals(fieldsOf(0));
     }
 
-    /** Takes the share of the day before's events that its published tallies show as refused. It foretells today's if the caps are the same. */
-    public void addRefusedShare(Calibration before, double refused) {
-        Caps earlier = before.parameters().caps().unpriced();
-        if (earlier.fixed().equals(parameters.caps().fixed()) && !earlier.prefersKnownKeys() && hasMainKeyOf(before)) {
-            mainLadder = ListingLadder.forRefusedShare(refused);
-            refusedShare = refused;
+    /**
+     * Takes the share of the day before's events that its published tallies show as refused. It foretells today's if the caps are the same,
+     * or if the day's activity tells how much more or less other points let count.
+     */
+    public void addRefusedShare(Calibration before, double refused, @Nullable Activity activity) {
+        Caps earlier = before.capsAt(0, Activity.MINUTE).unpriced();
+        if (earlier.prefersKnownKeys() || !hasMainKeyOf(before)) {
+            return;
         }
+        if (!earlier.fixed().equals(parameters.caps().fixed())) {
+            double spent = activity == null ? 0 : activity.demandBetween(0, earlier.points());
+            if (activity == null || spent <= 0 || !parameters.caps().selfSet()) {
+                return;
+            }
+            growthOfCounted = activity.demandBetween(0, parameters.caps().points()) / spent;
+        }
+        refusedShare = Math.max(0, 1 - growthOfCounted * (1 - refused));
+        mainThreshold = ListingThreshold.forRefusedShare(refusedShare);
     }
 
     /**
-     * Solves for the day's {@link Prices} from the rows and the refused share. Call it before {@link #choose}, since a key's threshold
-     * follows from its noise.
+     * Solves for the day's {@link Prices} from the rows and the refused share.
      *
      * @param countedEvents all of the day before's, as its published tallies show them
      */
     public PriceChooser.Choice choosePrices(double countedEvents) {
         if (parameters.caps().canHavePrices()) {
-            prices = priceChooser.choose(parameters, countedEvents, mainLadder, refusedShare);
+            return priceChooser.choose(parameters, growthOfCounted * countedEvents, mainThreshold, refusedShare);
         }
-        return prices;
+        return PriceChooser.Choice.NONE;
     }
 
     /** With its places in the maps of items and markets. */
@@ -208,41 +230,34 @@ public final class KnownKeys {
     }
 
     /**
-     * Gives the keys of all four sets.
+     * Gives the keys of all three sets.
      *
      * @param releases the catalogue's items that come out about now
-     * @param catalogue all of its items; none if they are more than a set holds
      */
-    public void choose(List<String> releases, List<String> catalogue, Sink sink) {
+    public void choose(List<String> releases, Sink sink) {
         List<Ranked<String>> items = listedItems();
         for (int keyIndex = 0; keyIndex < rows.size(); keyIndex++) {
-            ListingLadder ladder = ladderOf(keyIndex);
+            ListingThreshold threshold = thresholdOf(keyIndex);
             for (Row row : rows.get(keyIndex)) {
-                byte[] key = KeyCodec.encode(keyIndex, row.values);
-                double ofUnpricedNoise = keyIndex == 0
-                        ? Math.sqrt(prices.meanPrice())
-                                * Prices.noiseFactor(prices.prices().stepOf(key))
-                        : 1;
-                sink.key(key, ladder.thresholdAfter(row.scales / ofUnpricedNoise));
+                sink.key(KeyCodec.encode(keyIndex, row.values), threshold.after(row.deviations));
             }
             if (fieldsOf(keyIndex).contains(itemField)
                     && !parameters.keys().get(keyIndex).standsAlone()) {
                 List<Ranked<List<String>>> markets = listedMarkets(keyIndex);
                 crossings(keyIndex, items, markets)
-                        .limit(mostCrossings())
-                        .forEach(key -> sink.key(key, ladder.thresholdWithoutPast()));
+                        .limit(mostCrossings(MOST_IN_SET))
+                        .forEach(key -> sink.key(key, threshold.deviations()));
                 List<String> newest = releases.subList(0, Math.min(releases.size(), MOST_IN_SET));
                 List<Ranked<List<String>>> first = largestThatFit(markets, newest);
                 double tests = Math.max(1.0, (double) TESTS * newest.size() * first.size());
                 inEach(keyIndex, newest, first, Normal.inverseTail(FALSE_RELEASES / tests), sink);
-                inEach(keyIndex, catalogue, largestThatFit(markets, catalogue), ladder.thresholdWithoutPast(), sink);
             }
         }
     }
 
     /** Only the main key's follows its refused share. */
-    public ListingLadder ladderOf(int keyIndex) {
-        return keyIndex == 0 ? mainLadder : ListingLadder.USUAL;
+    public ListingThreshold thresholdOf(int keyIndex) {
+        return keyIndex == 0 ? mainThreshold : ListingThreshold.USUAL;
     }
 
     private static <T> List<T> largestThatFit(List<T> markets, List<String> items) {
@@ -271,9 +286,9 @@ public final class KnownKeys {
         });
     }
 
-    private long mostCrossings() {
+    private long mostCrossings(int limit) {
         return Math.min(
-                MOST_IN_SET,
+                limit,
                 CROSSINGS_PER_ROW * rows.stream().mapToLong(PriorityQueue::size).sum());
     }
 

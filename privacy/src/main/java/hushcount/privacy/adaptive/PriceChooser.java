@@ -2,7 +2,7 @@ package hushcount.privacy.adaptive;
 
 import hushcount.privacy.Calibration;
 import hushcount.privacy.Caps;
-import hushcount.privacy.ListingLadder;
+import hushcount.privacy.ListingThreshold;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.Prices;
 import java.util.Arrays;
@@ -26,11 +26,22 @@ public final class PriceChooser {
     /** Every node keeps each retained day's table, which then takes 3.4 MB. */
     private static final int MOST_PRICED_KEYS = 1 << 20;
 
-    /** A key that nobody expected then has 14% more noise than on a day without prices, and is read that much later. */
-    private static final double MOST_MEAN_PRICE = 1.3;
+    /**
+     * @param meanPrice a key that nobody expected has the root of this times the noise of a day without prices, and is read later
+     * @param highestStep higher ones gain nothing more, and would use up the points of a listener who keeps to such keys
+     */
+    private record Limits(double meanPrice, int highestStep) {
+        /** Prices up to 11. */
+        static final Limits STRONG = new Limits(2, 14);
 
-    /** A price of 5.7. Higher ones gain nothing more, and would use up the points of a listener who keeps to such keys. */
-    private static final int HIGHEST_STEP = 10;
+        /** Up to 5.7. Heavy listeners gain nothing from more, and the points that pay for it would cost ledgers memory. */
+        static final Limits MILD = new Limits(1.3, 10);
+
+        static Limits of(Parameters day) {
+            boolean staysExact = STRONG.meanPrice * day.caps().points() <= Caps.MOST_EXACT_POINTS;
+            return staysExact && day.versions().allowsStrongPrices() ? STRONG : MILD;
+        }
+    }
 
     /** A reader prepares a filter for each price, so only every other step is used. */
     private static final int STEP_DISTANCE = 2;
@@ -81,6 +92,19 @@ public final class PriceChooser {
         eventsByClass[sizeClass] += (double) count;
     }
 
+    /** The counts that noise alone gave to keys stand for no events, so their prices cost nothing. */
+    void allowFor(LookUps.Chance chance) {
+        usedClasses()
+                .forEach(each -> eventsByClass[each] = Math.max(
+                        0,
+                        eventsByClass[each]
+                                - countOf(each + 0.5) * chance.findsBetween(countOf(each), countOf(each + 1))));
+    }
+
+    private static double countOf(double sizeClass) {
+        return Math.pow(2, sizeClass / CLASSES_PER_DOUBLING);
+    }
+
     /** Tells whether a key is among those that have been added by now. More may be added while it is in use. */
     Predicate<byte[]> addedSoFar() {
         // With its class as the lowest bits, a key can be found without knowing its class.
@@ -104,15 +128,16 @@ public final class PriceChooser {
      * @param countedEvents all of the day before's, on listed keys and on others
      * @param refused the share of the events that the caps are expected to refuse
      */
-    Choice choose(Parameters day, double countedEvents, ListingLadder listing, double refused) {
-        Caps dearest = day.caps().priced(MOST_MEAN_PRICE);
+    Choice choose(Parameters day, double countedEvents, ListingThreshold listing, double refused) {
+        Limits limits = Limits.of(day);
+        Caps dearest = day.caps().priced(limits.meanPrice);
         if (keyCount == 0
                 || dearest.points() > CapChooser.MOST_POINTS
                 || day.tryCaps(dearest).isEmpty()) {
             return Choice.NONE;
         }
         double events = Math.max(countedEvents, DoubleStream.of(eventsByClass).sum());
-        return new Search(Calibration.of(day).scale(0), events, listing, refused)
+        return new Search(limits, Calibration.of(day).scale(0), events, listing, refused)
                 .best()
                 .map(ladder -> new Choice(tableOf(ladder), ladder.meanPrice))
                 .orElse(Choice.NONE);
@@ -120,28 +145,31 @@ public final class PriceChooser {
 
     /** Lagrange's method: at a given worth of a point, each class buys the price that gains it most beyond what that costs. */
     private final class Search {
+        private final Limits limits;
         private final double scale;
         private final double events;
-        private final ListingLadder listing;
+        private final ListingThreshold listing;
         private final double refused;
 
         /** By class and step: the useful share of a key's day, if the mean price is the highest allowed. */
-        private final double[][] shares = new double[CLASSES][HIGHEST_STEP + 1];
+        private final double[][] shares;
 
-        Search(double scale, double events, ListingLadder listing, double refused) {
+        Search(Limits limits, double scale, double events, ListingThreshold listing, double refused) {
+            this.limits = limits;
+            shares = new double[CLASSES][limits.highestStep + 1];
             this.scale = scale;
             this.events = events;
             this.listing = listing;
             this.refused = refused;
             usedClasses()
-                    .forEach(each -> Arrays.setAll(shares[each], step -> usefulShare(each, step, MOST_MEAN_PRICE)));
+                    .forEach(each -> Arrays.setAll(shares[each], step -> usefulShare(each, step, limits.meanPrice)));
         }
 
         Optional<Ladder> best() {
             double withoutPrices = forecast(new int[CLASSES]).usefulEvents;
             return DoubleStream.iterate(1, worth -> worth > 0.005, worth -> worth / 1.03)
                     .mapToObj(this::ladderAt)
-                    .filter(ladder -> ladder.meanPrice <= MOST_MEAN_PRICE && pricedKeys(ladder) <= MOST_PRICED_KEYS)
+                    .filter(ladder -> ladder.meanPrice <= limits.meanPrice && pricedKeys(ladder) <= MOST_PRICED_KEYS)
                     .filter(ladder -> ladder.usefulEvents > WORTHWHILE_GAIN * withoutPrices)
                     .max(Comparator.comparingDouble(Ladder::usefulEvents));
         }
@@ -150,7 +178,7 @@ public final class PriceChooser {
             int[] steps = new int[CLASSES];
             usedClasses()
                     .forEach(each -> steps[each] = IntStream.iterate(
-                                    0, step -> step <= HIGHEST_STEP, step -> step + STEP_DISTANCE)
+                                    0, step -> step <= limits.highestStep, step -> step + STEP_DISTANCE)
                             .boxed()
                             .max(Comparator.comparingDouble(
                                     step -> shares[each][step] - worthOfPoint * Prices.priceOf(step)))
@@ -170,7 +198,7 @@ public final class PriceChooser {
         }
 
         private double usefulShare(int sizeClass, int step, double meanPrice) {
-            double count = Math.pow(2, (sizeClass + 0.5) / CLASSES_PER_DOUBLING);
+            double count = countOf(sizeClass + 0.5);
             double scales = count / (scale * Math.sqrt(meanPrice) * Prices.noiseFactor(step));
             return DoubleStream.of(DRIFTS)
                     .map(drift -> listing.usefulShare(drift * scales, refused))

@@ -144,6 +144,15 @@ class CapChooserTest {
                 .isEqualTo(UNCHANGED);
     }
 
+    @Test
+    void aGuessGivesWayToAWholeDayHoweverLight() {
+        Caps guess = CapChooser.firstDay(Parameters.DEFAULT).caps();
+        Activity light = published(demands(3), 10, 0);
+
+        assertThat(after(new Yesterday(guess, light, true)).points()).isEqualTo(48);
+        assertThat(after(new Yesterday(guess, light, false)).points()).isEqualTo(guess.points());
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {33, 50, 63, 64, 100})
     void capsDoNotFallBelowWhatEveryListenerAsksFor(int demand) {

@@ -3,22 +3,26 @@ package hushcount.privacy.adaptive;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import hushcount.privacy.Activity;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.Caps;
 import hushcount.privacy.DayPlan;
 import hushcount.privacy.DaySecret;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.KeySpec;
+import hushcount.privacy.ListingLadder;
+import hushcount.privacy.ListingThreshold;
 import hushcount.privacy.Lookups;
 import hushcount.privacy.Normal;
 import hushcount.privacy.Parameters;
+import hushcount.privacy.Repeats;
 import hushcount.privacy.noise.Publisher;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class KnownKeysTest {
@@ -41,7 +45,6 @@ class KnownKeysTest {
         BitSet chosen = new BitSet();
         known.choose(
                 List.of(),
-                List.of(),
                 (key, _) -> chosen.set(Integer.parseInt(KeyCodec.decode(key).getFirst())));
 
         assertThat(chosen.cardinality()).isEqualTo(room);
@@ -58,7 +61,7 @@ class KnownKeysTest {
             known.addListed(before, key(1, "%08d".formatted(track)), 2000 + track);
         }
         long[] chosen = new long[3];
-        known.choose(List.of(), List.of(), (key, _) -> chosen[KeyCodec.keyIndex(key, 0)]++);
+        known.choose(List.of(), (key, _) -> chosen[KeyCodec.keyIndex(key, 0)]++);
 
         long half = KnownKeys.MOST_ROW_BYTES / 2;
         assertThat(chosen[0] * KnownKeys.heapBytesOfRow(2, 10)).isCloseTo(half, within(1000L));
@@ -67,42 +70,53 @@ class KnownKeysTest {
     }
 
     @Test
-    void theLargerAKeyWasTheLowerItsThreshold() {
+    void yesterdaysKeysAndTheirCrossingsShareOneThresholdButForGiants() {
         KnownKeys known = new KnownKeys(Parameters.DEFAULT, "track");
         known.addListed(USUAL, key(0, "hit", "US"), 50_000);
         known.addListed(USUAL, key(0, "local", "DE"), 1500);
-        Map<String, Double> chosen = choose(known, List.of("new"), List.of("old"));
+        Map<String, Double> chosen = choose(known, List.of("new"));
 
-        assertThat(chosen)
-                .containsOnlyKeys(
-                        "0[hit, US]",
-                        "0[local, DE]",
-                        "0[hit, DE]",
-                        "0[local, US]",
-                        "0[new, US]",
-                        "0[new, DE]",
-                        "0[old, US]",
-                        "0[old, DE]");
-        assertThat(chosen.get("0[hit, US]")).isLessThan(chosen.get("0[local, DE]"));
-        assertThat(chosen.get("0[local, DE]")).isLessThan(chosen.get("0[hit, DE]"));
         assertThat(chosen.values()).allMatch(deviations -> deviations < USUAL.anchorZ());
+        assertThat(chosen.remove("0[new, US]"))
+                .isEqualTo(chosen.remove("0[new, DE]"))
+                .isLessThan(6);
+        assertThat(chosen).containsOnlyKeys("0[hit, US]", "0[local, DE]", "0[hit, DE]", "0[local, US]");
+        assertThat(chosen.remove("0[hit, US]")).isEqualTo(6);
+        assertThat(chosen.values()).containsOnly(ListingThreshold.USUAL.deviations());
     }
 
     @Test
-    void theLessTheSameCapsRefusedTheSoonerTheCataloguesKeysAreListed() {
-        assertThat(thresholdOfCatalogue(USUAL, 0.02)).isCloseTo(8.17, within(0.01));
-        assertThat(thresholdOfCatalogue(USUAL, 0.13)).isStrictlyBetween(8.2, 10.0);
-        assertThat(thresholdOfCatalogue(USUAL, 0.5)).isEqualTo(10);
-        assertThat(thresholdOfCatalogue(Calibration.of(Parameters.DEFAULT.withCaps(new Caps(900, 4, 0))), 0.02))
-                .as("after a day of other caps")
-                .isEqualTo(10);
+    void theLessTheCapsRefusedTheSoonerKeysAreListed() {
+        assertThat(thresholdAfter(USUAL, 0.02, null)).isCloseTo(6, within(0.01));
+        assertThat(thresholdAfter(USUAL, 0.13, null)).isStrictlyBetween(7.0, 8.0);
+        assertThat(thresholdAfter(USUAL, 0.5, null)).isEqualTo(10);
     }
 
-    private static double thresholdOfCatalogue(Calibration before, double refused) {
+    @Test
+    void afterADayOfOtherPointsItsActivityTellsHowMuchWillBeRefused() {
+        Calibration ample = Calibration.of(Parameters.DEFAULT.withCaps(
+                new Caps(900, 4, 0, Repeats.EXACT, Parameters.DEFAULT.caps().selfSetting())));
+
+        assertThat(thresholdAfter(ample, 0.02, Activity.withMeanDemand(10, 1_000_000)))
+                .isCloseTo(6, within(0.01));
+        assertThat(thresholdAfter(ample, 0.02, Activity.withMeanDemand(150, 1_000_000)))
+                .isEqualTo(10);
+        assertThat(thresholdAfter(ample, 0.02, null)).isEqualTo(ListingThreshold.USUAL.deviations());
+    }
+
+    private static double thresholdAfter(Calibration before, double refused, @Nullable Activity activity) {
         KnownKeys known = new KnownKeys(Parameters.DEFAULT, "track");
-        known.addListed(before, key(0, "hit", "US"), 50_000);
-        known.addRefusedShare(before, refused);
-        return choose(known, List.of(), List.of("old")).get("0[old, US]");
+        known.addListed(before, key(0, "hit", "US"), 2000);
+        known.addRefusedShare(before, refused, activity);
+        return choose(known, List.of()).get("0[hit, US]");
+    }
+
+    @Test
+    void aPlanReportsItsThresholdAndThoseOfEarlierReleasesAsTheyDid() {
+        assertThat(ListingLadder.endingAt(new ListingThreshold(6.5)).thresholdWithoutPast())
+                .isCloseTo(6.5, within(1e-9));
+        assertThat(new ListingLadder(7).thresholdWithoutPast()).isEqualTo(7 - 2 * (Math.log(20.0 / 30) / Math.log(2)));
+        assertThat(new ListingLadder(11.5).thresholdWithoutPast()).isEqualTo(10);
     }
 
     @Test
@@ -112,7 +126,7 @@ class KnownKeysTest {
             known.addListed(USUAL, key(0, "hit", "US"), 50_000);
             known.addListed(USUAL, key(0, "hit", "DE"), 900);
             Map<String, Double> chosen = choose(
-                    known, IntStream.range(0, releases).mapToObj(i -> "new" + i).toList(), List.of());
+                    known, IntStream.range(0, releases).mapToObj(i -> "new" + i).toList());
             chosen.keySet().removeIf(key -> key.contains("hit"));
 
             assertThat(chosen).hasSizeLessThanOrEqualTo(KnownKeys.MOST_IN_SET).containsKey("0[new0, US]");
@@ -135,7 +149,7 @@ class KnownKeysTest {
         known.addListed(before, key(1, "hit", "US"), 2000);
         known.addListed(before, key(2, "skip"), 2000);
 
-        assertThat(choose(known, List.of("new"), List.of()))
+        assertThat(choose(known, List.of("new")))
                 .containsOnlyKeys("0[hit, US]", "0[spread, US]", "0[new, US]", "1[hit]", "1[spread]", "1[new]");
     }
 
@@ -144,31 +158,10 @@ class KnownKeysTest {
         KnownKeys known = new KnownKeys(Parameters.DEFAULT, "track");
         IntStream.range(0, 100).forEach(i -> known.addListed(USUAL, key(0, "t" + i, "r" + i), 100_000 / (i + 1)));
 
-        assertThat(choose(known, List.of(), List.of()))
+        assertThat(choose(known, List.of()))
                 .hasSizeBetween(800, 900)
                 .containsKeys("0[t0, r99]", "0[t99, r0]", "0[t99, r99]")
                 .doesNotContainKey("0[t98, r99]");
-    }
-
-    /** As on a heavy day, where the largest crossings are all listed, and are more than may be looked up. */
-    @Test
-    void lookUpsForPricesPassOverTheListedKeys() {
-        Parameters day = Parameters.DEFAULT.withCaps(
-                CapChooser.firstDay(Parameters.DEFAULT).caps().withoutRises());
-        Calibration before = Calibration.of(day);
-        KnownKeys known = new KnownKeys(day, "track");
-        for (int track = 0; track < KnownKeys.MOST_IN_SET; track++) {
-            known.addListed(before, key(0, "t" + track, "US"), 1_000_000 - track);
-        }
-        known.addListed(before, key(0, "t0", "DE"), 1_000_000);
-        List<List<String>> lookedUp = new ArrayList<>();
-        known.forEachToLookUp(before, key -> {
-            lookedUp.add(KeyCodec.decode(key));
-            known.addUnlisted(before, key, 1000);
-        });
-
-        assertThat(lookedUp).hasSize(KnownKeys.MOST_IN_SET - 2).allMatch(key -> key.contains("DE"));
-        assertThat(lookedUp.getFirst()).containsExactly("t1", "DE");
     }
 
     @Test
@@ -200,11 +193,10 @@ class KnownKeysTest {
                 .isFalse();
     }
 
-    private static Map<String, Double> choose(KnownKeys known, List<String> releases, List<String> catalogue) {
+    private static Map<String, Double> choose(KnownKeys known, List<String> releases) {
         Map<String, Double> chosen = new HashMap<>();
         known.choose(
                 releases,
-                catalogue,
                 (key, deviations) -> chosen.merge(
                         KeyCodec.keyIndex(key, 0) + KeyCodec.decode(key).toString(), deviations, Math::min));
         return chosen;

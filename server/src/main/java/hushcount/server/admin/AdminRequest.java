@@ -32,6 +32,7 @@ import java.util.Optional;
     @JsonSubTypes.Type(name = "add-incident", value = AdminRequest.AddIncident.class),
     @JsonSubTypes.Type(name = "remove-incident", value = AdminRequest.RemoveIncident.class),
     @JsonSubTypes.Type(name = "list-incidents", value = AdminRequest.ListIncidents.class),
+    @JsonSubTypes.Type(name = "check-import", value = AdminRequest.CheckImport.class),
     @JsonSubTypes.Type(name = "show-trouble", value = AdminRequest.ShowTrouble.class),
     @JsonSubTypes.Type(name = "give-up", value = AdminRequest.GiveUp.class),
     @JsonSubTypes.Type(name = "give-up-days", value = AdminRequest.GiveUpDays.class),
@@ -76,6 +77,7 @@ public sealed interface AdminRequest {
                     ShowUpgrade _,
                     ShowMaintenance _,
                     ListIncidents _,
+                    CheckImport _,
                     ShowTrouble _,
                     ListRemovedNodes _,
                     ListTokens _,
@@ -121,6 +123,9 @@ public sealed interface AdminRequest {
     record RemoveIncident(Incident incident) implements AdminRequest {}
 
     record ListIncidents() implements AdminRequest {}
+
+    /** Answered with an {@link ImportOutlook}, or refused if one of the days cannot be imported. */
+    record CheckImport(LocalDate from, LocalDate to) implements AdminRequest {}
 
     /** Answered with a {@link Trouble}. */
     record ShowTrouble() implements AdminRequest {}

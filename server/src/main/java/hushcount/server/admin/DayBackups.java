@@ -40,6 +40,9 @@ public interface DayBackups {
     /** With the value {@code true}, asks for {@link Upload#dayNamed}. */
     String DAY_NAMED_HEADER = "Hushcount-Day-Named";
 
+    /** Carries {@link Upload#importedInput}. */
+    String IMPORT_HEADER = "Hushcount-Imported-Input";
+
     /** The member of a plan's answer that says why the cluster has no use for it. */
     String LEFT_OUT = "left_out";
 
@@ -97,6 +100,8 @@ public interface DayBackups {
      * @param shardsInStore for a plan from the cluster's object store, from which the nodes take the shards themselves. It is answered
      *     with {@link #SHARDS_FIRST} until they have.
      * @param dayNamed the operator has asked for this very day, so it may end hours earlier if that brings lost shards back
+     * @param importedInput for the plan of a day that is to be imported, the digest of its events. It is answered with {@link
+     *     #SHARDS_FIRST} until its shards are in.
      */
     record Upload(
             String file,
@@ -104,7 +109,8 @@ public interface DayBackups {
             Token caller,
             boolean keepOwnToken,
             boolean shardsInStore,
-            boolean dayNamed) {}
+            boolean dayNamed,
+            @Nullable String importedInput) {}
 
     /**
      * What restoring the controller's file came to.

@@ -202,13 +202,20 @@ public final class SealedBackups implements DayBackups {
             if (part.shard() == PLAN) {
                 ClosedDay backup = openJson(upload, in, PlanFile.class).unpackInto(catalogues.store());
                 String operator = upload.caller().name();
-                leftOut = upload.shardsInStore()
-                        ? days.planInStore(operator, backup, upload.dayNamed())
-                        : days.plan(operator, backup);
+                if (upload.importedInput() != null) {
+                    days.importPlan(operator, backup, upload.importedInput());
+                } else if (upload.shardsInStore()) {
+                    leftOut = days.planInStore(operator, backup, upload.dayNamed());
+                } else {
+                    leftOut = days.plan(operator, backup);
+                }
             } else {
                 View view = await(controller.freshView());
                 days.shard(
-                        view, closedDay(part, view), part.shard(), out -> cipher.open(file, fileKey(upload), in, out));
+                        view,
+                        archived(part, view.schedule().dayOrStaged(part.day())),
+                        part.shard(),
+                        out -> cipher.open(file, fileKey(upload), in, out));
             }
             return leftOut.map(reason -> Map.of(LEFT_OUT, reason)).orElse(Map.of("restored", file));
         } catch (AuthenticatedStream.BrokenSealException | DamageException e) {
@@ -253,7 +260,7 @@ public final class SealedBackups implements DayBackups {
     }
 
     private InputStream read(Part part, View view) throws IOException {
-        Day day = closedDay(part, view);
+        Day day = archived(part, view.schedule().day(part.day()));
         if (part.shard() == PLAN) {
             return new ByteArrayInputStream(Json.write(PlanFile.of(day, catalogues.store())));
         }
@@ -263,11 +270,9 @@ public final class SealedBackups implements DayBackups {
         return archives.export(view, part.day(), part.shard());
     }
 
-    private static Day closedDay(Part part, View view) {
+    private static Day archived(Part part, Optional<Day> recorded) {
         String name = Minutes.formatDay(part.day());
-        Day day = view.schedule()
-                .day(part.day())
-                .filter(known -> known.state().isArchived())
+        Day day = recorded.filter(known -> known.state().isArchived())
                 .orElseThrow(() -> new Refusal(404, name + " is not a closed day of this cluster."));
         if (part.shard() >= day.counterShards()) {
             throw new Refusal(404, name + " has the counter shards 0 to " + (day.counterShards() - 1) + ".");

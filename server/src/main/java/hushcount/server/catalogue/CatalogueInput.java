@@ -9,10 +9,13 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * Reads an operator's CSV, NDJSON or JSON. A record that lists several artists becomes a row for each.
  *
  * @param field the key field that it describes
- * @param details those of {@link Catalogue#DETAILS} that are read; the input may lack any that is not renamed
+ * @param details those of {@link Catalogue#DETAILS} that are read, and perhaps {@link #WITHDRAWN}; the input may lack any that is not renamed
  * @param renamed for the field or a detail, its name in the input
  * @param separators for a detail, what stands between several values in one cell
  * @param dateFormat the pattern of release dates that do not start with their year
@@ -37,10 +40,25 @@ public record CatalogueInput(
     /** So many records are read ahead, to see which columns hold lists. */
     private static final int FIRST_RECORDS = 200;
 
+    /** The column of a file of changes that takes a record's item out. */
+    public static final String WITHDRAWN = "withdrawn";
+
+    /** Takes the records as rows: the item, and then each of {@link Catalogue#DETAILS}. */
+    public interface Sink {
+        void add(List<String> cells) throws IOException;
+
+        /** Comes only if {@link #WITHDRAWN} is among the details. */
+        default void withdraw(String item) {}
+
+        /** Comes last, with the columns that some record has, if only as empty text. */
+        default void end(Set<String> givenColumns) throws IOException {}
+    }
+
     private record Cells(List<String> values, List<List<String>> items, long line) {
-        static Cells of(KeyRecords record, int columns) {
+        static Cells of(KeyRecords record, int columns, BitSet given) {
             Cells cells = new Cells(new ArrayList<>(columns), new ArrayList<>(columns), record.line());
             for (int column = 0; column < columns; column++) {
+                given.set(column, given.get(column) || record.has(column));
                 cells.values.add(record.value(column));
                 cells.items.add(record.items(column));
             }
@@ -49,7 +67,7 @@ public record CatalogueInput(
     }
 
     /** Returns warnings about cells that may mean something else than they were read as. */
-    public List<String> copy(InputStream in, CatalogueWriter out) throws IOException {
+    public List<String> copy(InputStream in, Sink out) throws IOException {
         try {
             return copyRecords(in, out);
         } catch (BadInputException e) {
@@ -57,7 +75,7 @@ public record CatalogueInput(
         }
     }
 
-    private List<String> copyRecords(InputStream in, CatalogueWriter out) throws IOException {
+    private List<String> copyRecords(InputStream in, Sink out) throws IOException {
         List<String> columns = Stream.concat(Stream.of(field), details.stream()).toList();
         if (!columns.containsAll(renamed.keySet())) {
             throw new Refusal(400, "Only these columns can be given another name: " + String.join(", ", columns) + ".");
@@ -71,19 +89,32 @@ public record CatalogueInput(
                         new ListCells(detail, separators.getOrDefault(detail, separators.get(nameColumnOf(detail)))))
                 .toList();
         KeyRecords records = new KeyRecords(
-                in, EventLayout.ofFields(columns, details, renamed).withArrays().withHabits(habits), keepsSpaces);
+                in,
+                EventLayout.ofFields(columns, details, renamed)
+                        .withArrays()
+                        .withFlag(renamed.getOrDefault(WITHDRAWN, WITHDRAWN))
+                        .withHabits(habits),
+                keepsSpaces);
         List<List<String>> previous = List.of();
+        BitSet given = new BitSet();
         Deque<Cells> ahead = new ArrayDeque<>();
         while (ahead.size() < FIRST_RECORDS && records.next()) {
-            ahead.add(Cells.of(records, columns.size()));
+            ahead.add(Cells.of(records, columns.size(), given));
         }
-        for (String detail : details) {
-            int index = columns.lastIndexOf(detail);
-            lists.get(Catalogue.DETAILS.indexOf(detail))
-                    .learnFrom(ahead.stream().map(cells -> cells.values.get(index)));
+        if (ahead.isEmpty()) {
+            throw new BadInputException("it has no records");
         }
+        details.stream()
+                .filter(Catalogue.DETAILS::contains)
+                .forEach(detail -> lists.get(Catalogue.DETAILS.indexOf(detail))
+                        .learnFrom(ahead.stream().map(cells -> cells.values.get(columns.lastIndexOf(detail)))));
+        int withdrawn = columns.lastIndexOf(WITHDRAWN);
         while (!ahead.isEmpty() || records.next()) {
-            Cells record = ahead.isEmpty() ? Cells.of(records, columns.size()) : ahead.remove();
+            Cells record = ahead.isEmpty() ? Cells.of(records, columns.size(), given) : ahead.remove();
+            if (withdrawn > 0 && isTrue(record.values.get(withdrawn), record.line)) {
+                out.withdraw(record.values.getFirst());
+                continue;
+            }
             List<List<String>> values = new ArrayList<>(List.of(List.of(record.values.getFirst())));
             for (int detail = 0; detail < lists.size(); detail++) {
                 String name = Catalogue.DETAILS.get(detail);
@@ -102,12 +133,19 @@ public record CatalogueInput(
             }
             previous = values;
         }
-        if (out.rows() == 0) {
-            throw new BadInputException("it has no records");
-        }
+        out.end(given.stream().mapToObj(columns::get).collect(Collectors.toSet()));
         return Stream.of(lists.stream().flatMap(ListCells::notes), dates.note().stream(), records.notes().stream())
                 .flatMap(notes -> notes)
                 .toList();
+    }
+
+    private static boolean isTrue(String cell, long line) throws BadInputException {
+        return switch (cell.toLowerCase(Locale.ROOT)) {
+            case "true", "t", "yes", "1" -> true;
+            case "false", "f", "no", "0", "" -> false;
+            default ->
+                throw new BadInputException("line %d: \"%s\" must be true, false or empty".formatted(line, WITHDRAWN));
+        };
     }
 
     /** The column whose values go one to one with this column's: that of the names for ids, and otherwise itself. */

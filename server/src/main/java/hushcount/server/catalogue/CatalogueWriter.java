@@ -22,7 +22,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the file of a {@link Catalogue}. Rows stream to the disk, and only {@link #finish} takes heap. */
-public final class CatalogueWriter implements Closeable {
+public final class CatalogueWriter implements CatalogueInput.Sink, Closeable {
     public static final int MOST_MEBIBYTES = 2000;
     /** Every answer that names an item holds and joins all its rows. */
     static final int MOST_ROWS_OF_ITEM = 1000;
@@ -50,6 +50,7 @@ public final class CatalogueWriter implements Closeable {
     }
 
     /** Takes the item, and then each of {@link Catalogue#DETAILS} or empty text. The last ones may be left out. */
+    @Override
     public void add(List<String> cells) throws IOException {
         int bytesBefore = out.size();
         for (int cell = 0; cell < CELLS; cell++) {
@@ -71,7 +72,7 @@ public final class CatalogueWriter implements Closeable {
 
     /** What {@link #finish} takes: an index and, for a history, the first edition of each new row and a bit for each old one. */
     public long heapBytesToFinish(Catalogue replaced) {
-        return replaced.rows() == 0 ? (long) Long.BYTES * rows : heapBytesWithHistory(rows, replaced);
+        return replaced.places() == 0 ? (long) Long.BYTES * rows : heapBytesWithHistory(rows, replaced);
     }
 
     public List<String> columns() {
@@ -88,7 +89,8 @@ public final class CatalogueWriter implements Closeable {
 
     /** Takes over from the replaced catalogue what reads of the days that were counted with these editions need. */
     public void finish(Catalogue replaced, Set<String> countedWith) throws IOException {
-        Set<String> kept = replaced.field().equals(field) ? KeptEditions.of(replaced, countedWith) : Set.of();
+        boolean continues = !field.isEmpty() && replaced.field().equals(field);
+        Set<String> kept = continues ? KeptEditions.of(replaced, countedWith) : Set.of();
         finish(replaced, kept, columns(), HistoryWriter.Past.NONE);
     }
 
@@ -186,7 +188,7 @@ public final class CatalogueWriter implements Closeable {
             throw new Refusal(
                     413,
                     "With the records that earlier days were counted with, the catalogue would take more than 2,000 MiB."
-                            + " Removing the stored one first gives those records up.");
+                            + " Removing the stored one with --forget first gives those records up.");
         }
         roomCheck.accept(bytes);
     }

@@ -63,7 +63,7 @@ final class HistoryWriter {
         if (kept.size() + past.editions.size() > Character.MAX_VALUE) {
             throw new Refusal(
                     413,
-                    "Earlier days need more than 65,535 editions of the catalogue. Removing the stored one first gives them up.");
+                    "Earlier days need more than 65,535 editions of the catalogue. Removing the stored one with --forget first gives them up.");
         }
         firstEditions = new char[itemIndex.length];
         for (int place = 0; place < itemIndex.length; place++) {

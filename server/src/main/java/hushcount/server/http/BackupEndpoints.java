@@ -32,7 +32,8 @@ record BackupEndpoints(DayBackups backups) {
                 exchange.token(),
                 Boolean.parseBoolean(headers.get(DayBackups.KEEP_TOKEN_HEADER)),
                 Boolean.parseBoolean(headers.get(DayBackups.IN_STORE_HEADER)),
-                Boolean.parseBoolean(headers.get(DayBackups.DAY_NAMED_HEADER)));
+                Boolean.parseBoolean(headers.get(DayBackups.DAY_NAMED_HEADER)),
+                headers.get(DayBackups.IMPORT_HEADER));
         exchange.reply().json(backups.restore(upload, exchange.body(MOST_MEBIBYTES, 0), exchange::reserve));
     }
 }

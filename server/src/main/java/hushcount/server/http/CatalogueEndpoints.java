@@ -7,25 +7,27 @@ import hushcount.server.admin.Ticket;
 import hushcount.server.catalogue.Catalogue;
 import hushcount.server.catalogue.CatalogueInput;
 import hushcount.server.catalogue.CatalogueStore;
+import hushcount.server.catalogue.CatalogueUpdate;
 import hushcount.server.catalogue.CatalogueWriter;
 import hushcount.server.read.Access;
 import hushcount.server.read.Names;
 import hushcount.server.read.release.Releases;
+import hushcount.server.read.release.Room;
 import hushcount.server.view.Day;
 import hushcount.server.view.StoredCatalogue;
 import hushcount.server.view.View;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.InterruptedIOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Stores, describes, searches and removes the catalogue. */
+/** Stores, updates, describes, searches and removes the catalogue. */
 record CatalogueEndpoints(Releases releases, Access access, CatalogueStore store, TicketDesk tickets) {
     private static final int MOST_BODY_MEBIBYTES = 16 << 10;
     private static final int USUAL_NAMES = 20;
@@ -37,7 +39,11 @@ record CatalogueEndpoints(Releases releases, Access access, CatalogueStore store
                 Route.post(
                         "/v1/catalogue",
                         RequestClass.OPERATE,
-                        exchange -> tickets.withTicket(exchange, ticket -> replace(exchange, ticket))),
+                        exchange -> tickets.withTicket(exchange, ticket -> upload(exchange, ticket, false))),
+                Route.post(
+                        "/v1/catalogue/update",
+                        RequestClass.OPERATE,
+                        exchange -> tickets.withTicket(exchange, ticket -> upload(exchange, ticket, true))),
                 Route.post(
                         "/v1/catalogue/remove",
                         RequestClass.OPERATE,
@@ -77,19 +83,30 @@ record CatalogueEndpoints(Releases releases, Access access, CatalogueStore store
         return answer;
     }
 
-    private void replace(Exchange exchange, @Nullable Ticket ticket) throws IOException, InterruptedException {
-        List<Day> days = releases.freshView().schedule().days();
+    /** The ticket is older than the view that an update starts from, so the controller refuses it if another change comes between. */
+    private void upload(Exchange exchange, @Nullable Ticket ticket, boolean isUpdate)
+            throws IOException, InterruptedException {
+        View first = releases.freshView();
+        List<Day> days = first.schedule().days();
         if (days.isEmpty()) {
             throw new Refusal(503, "The cluster is still starting. Try again.");
         }
         Parameters parameters = days.getLast().plan().calibration().parameters();
         Query query = new Query(exchange, Set.of());
-        String field = Objects.requireNonNullElse(
-                query.option("field"), parameters.fields().getFirst());
+        Catalogue updated = isUpdate ? storedIn(first) : Catalogue.EMPTY;
+        if (isUpdate && updated.rows() == 0) {
+            throw new Refusal(409, "There is no catalogue to update. Store one first.");
+        }
+        String field = isUpdate
+                ? updated.field()
+                : Objects.requireNonNullElse(
+                        query.option("field"), parameters.fields().getFirst());
         if (!parameters.fields().contains(field)) {
             throw new Refusal(400, "A catalogue describes one of the key's fields: " + parameters.fields() + ".");
         }
-        List<String> details = Catalogue.DETAILS.stream()
+        List<String> details = Stream.concat(
+                        Catalogue.DETAILS.stream(),
+                        Stream.of(CatalogueInput.WITHDRAWN).filter(_ -> isUpdate))
                 .filter(detail -> !parameters.keys().getFirst().fields().contains(detail))
                 .toList();
         Map<String, String> separators = new LinkedHashMap<>();
@@ -105,15 +122,16 @@ record CatalogueEndpoints(Releases releases, Access access, CatalogueStore store
         InputStream body = exchange.body(MOST_BODY_MEBIBYTES, 0);
         store.store(exchange.bearer().name(), null, ticket, file -> {
             try (CatalogueWriter writer = new CatalogueWriter(file, field, store::requireRoom)) {
-                warnings.addAll(input.copy(body, writer));
+                Room room = new ReadRoom(exchange);
+                CatalogueUpdate update = new CatalogueUpdate(updated, writer, room::reserve);
+                warnings.addAll(input.copy(body, isUpdate ? update : writer));
+                update.notes().forEach(warnings::add);
                 View view = releases.freshView();
-                Set<String> countedWith = view.schedule().frozenCatalogues();
-                Catalogue replaced = countedWith.isEmpty() ? Catalogue.EMPTY : storedIn(view);
-                exchange.reserve(writer.heapBytesToFinish(replaced));
-                writer.finish(replaced, countedWith);
-            } catch (InterruptedException e) {
-                Thread.currentThread().interrupt();
-                throw new InterruptedIOException();
+                finish(
+                        writer,
+                        view.schedule().frozenCatalogues().isEmpty() ? Catalogue.EMPTY : storedIn(view),
+                        view,
+                        room);
             }
         });
         Map<String, @Nullable Object> answer = description(exchange);
@@ -126,13 +144,29 @@ record CatalogueEndpoints(Releases releases, Access access, CatalogueStore store
                 .orElseThrow(
                         () -> new Refusal(
                                 503,
-                                "This node has no copy yet of the catalogue that is to be replaced. Try again. If no node has one, remove it first."));
+                                "This node has no copy yet of the catalogue that is to be replaced. Try again. If no node has one, remove it with --forget first."));
     }
 
+    private static void finish(CatalogueWriter writer, Catalogue replaced, View view, Room room) throws IOException {
+        room.reserve(writer.heapBytesToFinish(replaced));
+        writer.finish(replaced, view.schedule().frozenCatalogues());
+    }
+
+    /** It withdraws every item. Earlier days still need their editions, to tell a key that they lacked from one that nobody played. */
     private void remove(Exchange exchange, @Nullable Ticket ticket) throws IOException {
+        Query query = new Query(exchange, Set.of());
+        boolean forgets = query.flag("forget");
+        query.requireNoMore();
         store.store(exchange.bearer().name(), null, ticket, file -> {
-            try (CatalogueWriter writer = new CatalogueWriter(file, "")) {
-                writer.finish();
+            View view = releases.freshView();
+            StoredCatalogue named = view.schedule().catalogue();
+            boolean keepsNothing = forgets
+                    || view.schedule().frozenCatalogues().isEmpty()
+                    || named == null
+                    || store.isLost(named.file());
+            Catalogue replaced = keepsNothing ? Catalogue.EMPTY : storedIn(view);
+            try (CatalogueWriter writer = new CatalogueWriter(file, replaced.field(), store::requireRoom)) {
+                finish(writer, replaced, view, new ReadRoom(exchange));
             }
         });
         describe(exchange);

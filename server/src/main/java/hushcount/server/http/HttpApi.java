@@ -13,9 +13,11 @@ import hushcount.server.read.Access;
 import hushcount.server.read.CapFit;
 import hushcount.server.read.release.Releases;
 import hushcount.server.view.ClusterView;
+import hushcount.server.view.Worker;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
@@ -46,12 +48,15 @@ public final class HttpApi implements AutoCloseable {
     /** The longest key, percent-encoded, fits in a request line. */
     private static final int MOST_HEADER_BYTES = 32 << 10;
 
+    private static final Duration BETWEEN_SAVES = Duration.ofMinutes(1);
     private static final Duration IDLE = Duration.ofSeconds(30);
     private static final Duration IDLE_WHEN_FULL = Duration.ofSeconds(1);
 
     private final Server server;
     private final List<Route> routes;
     private final TicketDesk tickets;
+    private final Runnable saveLookUps;
+    private final Worker lookUpsSaver;
 
     /**
      * Serves from the moment it is made.
@@ -68,6 +73,7 @@ public final class HttpApi implements AutoCloseable {
             IngestService ingest,
             DayBackups backups,
             CatalogueStore catalogue,
+            Path lookUpsFile,
             LongFunction<CompletableFuture<Void>> awaitTime,
             NodeHealth health,
             Lanes lanes,
@@ -107,6 +113,13 @@ public final class HttpApi implements AutoCloseable {
                         new FileEndpoints().routes())
                 .flatMap(List::stream)
                 .toList();
+        AskedByDay asked = AskedByDay.readFrom(lookUpsFile);
+        saveLookUps = () -> asked.saveTo(lookUpsFile);
+        lookUpsSaver = new Worker(Environment.SYSTEM, "look-ups", () -> {
+            saveLookUps.run();
+            return BETWEEN_SAVES;
+        });
+        lookUpsSaver.start();
         WaitingConnections connections = new WaitingConnections(MOST_CONNECTIONS);
         Router router = new Router(
                 routes,
@@ -117,7 +130,8 @@ public final class HttpApi implements AutoCloseable {
                 new TokenLimits(
                         System::nanoTime,
                         () -> releases.view().topology().roster().nodes().size(),
-                        new SecureRandom()),
+                        new SecureRandom(),
+                        asked),
                 health::strainsForVerdicts,
                 config.genesis().onTestClock(),
                 registry);
@@ -182,5 +196,7 @@ public final class HttpApi implements AutoCloseable {
     public void close() {
         tickets.close();
         LifeCycle.stop(server);
+        saveLookUps.run();
+        lookUpsSaver.close();
     }
 }

@@ -12,7 +12,6 @@ import hushcount.server.admin.Status;
 import hushcount.server.admin.Ticket;
 import hushcount.server.catalogue.Catalogue;
 import hushcount.server.identity.Ceiling;
-import hushcount.server.identity.Grant;
 import hushcount.server.identity.Token;
 import hushcount.server.ingest.IngestService;
 import hushcount.server.read.CapFit;
@@ -30,6 +29,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -196,7 +196,7 @@ final class OperatorEndpoints {
                 parse(exchange.segment(), exchange.body(1, HEAP_PER_BYTE).readAllBytes());
         switch (request) {
             case AdminRequest.ApplyConfig(Settings settings) -> requireUnderCeiling(settings);
-            case AdminRequest.CreateToken(Token token) -> requireKnownNames(token.grant());
+            case AdminRequest.CreateToken(Token token) -> requireKnownNames(token);
             default -> {}
         }
         if (request.subject().isEmpty()) {
@@ -238,11 +238,17 @@ final class OperatorEndpoints {
     }
 
     /** A token with a misspelt name would see nothing, and its holder could not tell why. */
-    private void requireKnownNames(Grant grant) {
+    private void requireKnownNames(Token token) {
+        Set<String> given = token.grant().where().keySet();
+        Set<String> claimed =
+                token.signOn() == null ? Set.of() : token.signOn().whereFrom().keySet();
+        if (!Collections.disjoint(given, claimed)) {
+            throw new Refusal(400, "A name in a token's where has either values or one claim.");
+        }
         Set<String> known = new TreeSet<>(Catalogue.DETAILS);
         known.remove(Catalogue.RELEASED);
         known.addAll(releases.keyFields());
-        if (!known.containsAll(grant.where().keySet())) {
+        if (!known.containsAll(given) || !known.containsAll(claimed)) {
             throw new Refusal(400, "A token's where takes only these names: " + String.join(", ", known) + ".");
         }
     }

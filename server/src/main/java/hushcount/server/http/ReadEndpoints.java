@@ -24,6 +24,7 @@ import hushcount.server.read.release.Stop;
 import hushcount.server.read.release.Timeline;
 import hushcount.server.read.row.PeriodStarts;
 import hushcount.server.read.row.RatioRow;
+import hushcount.server.read.row.RowLayout.Extra;
 import hushcount.server.read.row.Table;
 import hushcount.server.view.ClusterView;
 import hushcount.server.view.RealTime;
@@ -31,6 +32,7 @@ import hushcount.server.view.View;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -67,7 +69,10 @@ final class ReadEndpoints {
     }
 
     List<Route> routes() {
+        CopyEndpoints copies = new CopyEndpoints(releases, access);
         return List.of(
+                Route.get("/v1/catalogue/records", RequestClass.READ, copies::records),
+                Route.get("/v1/incidents", RequestClass.READ, copies::incidents),
                 Route.get("/v1/releases/latest", RequestClass.READ, this::latest),
                 Route.get("/v1/releases/{minute}/counts", RequestClass.READ, this::download),
                 Route.get("/v1/counts", RequestClass.READ, this::lookUpOne),
@@ -100,7 +105,9 @@ final class ReadEndpoints {
     private void download(Exchange exchange) throws IOException, InterruptedException {
         Query query = new Query(exchange, releases.keyFields());
         RowFormat format = query.format(RowFormat.NDJSON);
-        boolean withMinute = query.flag("with_minute");
+        Set<Extra> extras = EnumSet.noneOf(Extra.class);
+        extras.addAll(query.flag("with_minute") ? Set.of(Extra.MINUTE) : Set.of());
+        extras.addAll(query.flag("error_parts") ? Set.of(Extra.ERROR_PARTS) : Set.of());
         Integer minute = LocalTimes.UTC.release(exchange.segment());
         String since = query.option("since");
         Selection selection = query.selection();
@@ -114,7 +121,7 @@ final class ReadEndpoints {
         makeRoomForPages(exchange);
         Listings listings = access.listings(
                 exchange.token(), release.minute(), new ReadRoom(exchange, format != RowFormat.PARQUET));
-        send(exchange, listings.all(release, period, selection, withMinute), format);
+        send(exchange, listings.all(release, period, selection, extras), format);
     }
 
     private void lookUpOne(Exchange exchange) throws IOException {

@@ -4,8 +4,6 @@ import hushcount.server.identity.Role;
 import hushcount.server.identity.Token;
 import hushcount.server.read.release.Exposure;
 import java.time.Duration;
-import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntSupplier;
@@ -25,6 +23,9 @@ import java.util.stream.DoubleStream;
  * <p>The allowances flow back, but a day may stay readable for years. So what a token has asked of each day is also added up. A day
  * gets one day's prompt allowance in all. Once it has had one day's charges, the waits grow in step with its charges, and all later
  * look-ups together tell no more than those first ones. docs/internals/privacy-audit.md, "Limits on look-ups", works out what is left.
+ *
+ * <p>A listener may play the same keys on each of D days, so a look-up of them all has D times the signal. It counts as one of k·√D keys,
+ * and each day is charged for it. It then tells no more than look-ups of the single days would for the same charges.
  */
 final class TokenLimits {
     static final int USUAL_READS_PER_SECOND = 1000;
@@ -56,22 +57,7 @@ final class TokenLimits {
     private static final double KEYS_FOR_A_DAY = KEYS_BURST + KEYS_PER_SECOND * SECONDS_PER_DAY;
 
     private record Allowances(
-            Allowance reads, Allowance keys, Allowance prompt, SumsByDay keysByDay, SumsByDay promptByDay) {}
-
-    private static final class SumsByDay {
-        private final Map<Integer, Double> sums = new HashMap<>();
-
-        double largestOf(List<Integer> days) {
-            return days.stream()
-                    .mapToDouble(day -> sums.getOrDefault(day, 0.0))
-                    .max()
-                    .orElse(0);
-        }
-
-        void add(List<Integer> days, double amount) {
-            days.forEach(day -> sums.merge(day, amount, Double::sum));
-        }
-    }
+            Allowance reads, Allowance keys, Allowance prompt, String keysAccount, String promptAccount) {}
 
     /** A refusal that says when to ask again. */
     static final class Exceeded extends RuntimeException {
@@ -100,9 +86,11 @@ final class TokenLimits {
     private final LongSupplier nanoTime;
     private final IntSupplier nodes;
     private final RandomGenerator random;
+    private final AskedByDay asked;
 
     /** @param random must be unpredictable, and safe for many threads */
-    TokenLimits(LongSupplier nanoTime, IntSupplier nodes, RandomGenerator random) {
+    TokenLimits(LongSupplier nanoTime, IntSupplier nodes, RandomGenerator random, AskedByDay asked) {
+        this.asked = asked;
         this.nanoTime = nanoTime;
         this.nodes = nodes;
         this.random = random;
@@ -129,7 +117,7 @@ final class TokenLimits {
         double share = Math.min(1, NODES_WITH_WHOLE_LIMITS / Math.min(nodes.getAsInt(), MOST_SHARING_NODES));
         long now = nanoTime.getAsLong();
         synchronized (its) {
-            double charge = chargeFor(exposure.keys(), its.keys, share, now);
+            double charge = chargeFor(exposure, its.keys, share, now);
             Duration wait = its.keys.take(charge, share * KEYS_PER_SECOND, share * KEYS_BURST, now);
             if (wait.isPositive()) {
                 throw new Exceeded("look-ups", wait);
@@ -137,20 +125,20 @@ final class TokenLimits {
             if (takePrompt(its, exposure, share, now)) {
                 return Duration.ZERO;
             }
-            its.keysByDay.add(exposure.days(), charge / share);
-            double stretch = Math.max(1, its.keysByDay.largestOf(exposure.days()) / KEYS_FOR_A_DAY);
-            return randomWait(stretch * exposure.keys() / Math.sqrt(Math.max(1, charge)));
+            asked.add(its.keysAccount, exposure.days(), charge / share);
+            double stretch = Math.max(1, asked.largestOf(its.keysAccount, exposure.days()) / KEYS_FOR_A_DAY);
+            return randomWait(stretch * exposure.signal() / Math.sqrt(Math.max(1, charge)));
         }
     }
 
-    private static boolean takePrompt(Allowances its, Exposure exposure, double share, long now) {
-        double cost = Math.pow(exposure.keys(), 2);
-        boolean isPrompt = its.promptByDay.largestOf(exposure.days()) + cost / share <= PROMPT_FOR_A_DAY
+    private boolean takePrompt(Allowances its, Exposure exposure, double share, long now) {
+        double cost = Math.pow(exposure.signal(), 2);
+        boolean isPrompt = asked.largestOf(its.promptAccount, exposure.days()) + cost / share <= PROMPT_FOR_A_DAY
                 && its.prompt
                         .take(cost, share * PROMPT_PER_DAY / SECONDS_PER_DAY, share * PROMPT_BURST, now)
                         .isZero();
         if (isPrompt) {
-            its.promptByDay.add(exposure.days(), cost / share);
+            asked.add(its.promptAccount, exposure.days(), cost / share);
         }
         return isPrompt;
     }
@@ -162,18 +150,20 @@ final class TokenLimits {
     }
 
     /** The more it is charged, the less a look-up has to wait. */
-    private static double chargeFor(double keys, Allowance allowance, double share, long now) {
+    private static double chargeFor(Exposure exposure, Allowance allowance, double share, long now) {
         double half = share * KEYS_BURST / 2;
         double spare = allowance.available(share * KEYS_PER_SECOND, share * KEYS_BURST, now) - half;
-        double forLongestWait = Math.pow(WAIT_PARTS * WAIT_PART_NANOS_FOR_ONE_KEY * keys / LONGEST_MEAN_WAIT_NANOS, 2);
-        return Math.min(keys, Math.max(spare, Math.clamp(forLongestWait, ALWAYS_CHARGED_KEYS, half)));
+        double forLongestWait =
+                Math.pow(WAIT_PARTS * WAIT_PART_NANOS_FOR_ONE_KEY * exposure.signal() / LONGEST_MEAN_WAIT_NANOS, 2);
+        double most = Math.clamp(forLongestWait, exposure.keys(), exposure.signal());
+        return Math.min(most, Math.max(spare, Math.clamp(forLongestWait, ALWAYS_CHARGED_KEYS, half)));
     }
 
     private Allowances of(Token token) {
-        return byName.computeIfAbsent(token.name(), _ -> {
+        return byName.computeIfAbsent(token.reader(), reader -> {
             long now = nanoTime.getAsLong();
             return new Allowances(
-                    new Allowance(now), new Allowance(now), new Allowance(now), new SumsByDay(), new SumsByDay());
+                    new Allowance(now), new Allowance(now), new Allowance(now), "keys " + reader, "prompt " + reader);
         });
     }
 }

@@ -89,6 +89,21 @@ public record Genesis(
                 limit);
     }
 
+    /** The same with another cluster's hash of keys and its first counter shards, so that either can take the other's closed days. */
+    public Genesis countingLike(Genesis other) {
+        return new Genesis(
+                clusterId,
+                listenerKey,
+                eventKey,
+                other.countKey,
+                other.counterShards,
+                nodes,
+                settings,
+                tokens,
+                testClockMillis,
+                ceiling);
+    }
+
     public static Genesis create(
             List<NodeAddress> nodes, Settings settings, List<Token> tokens, @Nullable Long testClockMillis) {
         SecureRandom random = new SecureRandom();

@@ -47,6 +47,19 @@ public record Token(
         if (signOn != null && role != Role.ANALYST && role != Role.OPERATOR) {
             throw new IllegalArgumentException("only an analyst's or an operator's token can be for a group");
         }
+        if (signOn != null && role != Role.ANALYST && !signOn.whereFrom().isEmpty()) {
+            throw new IllegalArgumentException("only an analyst's token can have a scope");
+        }
+    }
+
+    /** Whether each person's claims give it a scope. Releases before 6.0.0 cannot read such a token. */
+    public boolean takesScopeFromClaims() {
+        return signOn != null && !signOn.whereFrom().isEmpty();
+    }
+
+    /** Whose limits its reads count against. The labels that one token serves must not use up each other's. */
+    public String reader() {
+        return takesScopeFromClaims() ? name + " " + grant.where() : name;
     }
 
     public static String newSecret() {

@@ -5,6 +5,7 @@ import hushcount.server.store.DiskGuard;
 import hushcount.server.store.Footprint;
 import hushcount.server.store.MemoryShares;
 import hushcount.server.view.NodeMemory;
+import java.time.Duration;
 import java.util.LongSummaryStatistics;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
@@ -21,6 +22,8 @@ final class Capacity {
     /** The log that waits for the snapshot, and the rows themselves if that comes early. */
     private static final int DISK_PER_HELD_BYTE = 4;
 
+    private static final Duration STEADY_ROOM = Duration.ofMinutes(1);
+
     private final Environment env;
     private final DiskGuard disk;
     private final MemoryShares shares;
@@ -34,6 +37,7 @@ final class Capacity {
     private volatile long mostListenerBytes = Long.MAX_VALUE;
 
     private volatile boolean hasDisk = true;
+    private volatile long lackedDiskNanos;
 
     /** @param slotBytes the part of the listeners' memory that can be given up at any time */
     Capacity(Environment env, DiskGuard disk, LongSupplier listenerBytes, LongSupplier slotBytes) {
@@ -43,6 +47,7 @@ final class Capacity {
         shares = new MemoryShares(env.memoryBytes());
         footprint = new Footprint(env);
         this.disk = disk;
+        lackedDiskNanos = env.nanoTime() - STEADY_ROOM.toNanos();
     }
 
     void shareMemory(LongSupplier counterBytes, BooleanSupplier countersHaveRoom) {
@@ -58,6 +63,9 @@ final class Capacity {
         // Only a snapshot shortens a log, and it is written beside the last one.
         disk.alsoReserve(largest + largest / 2);
         hasDisk = disk.hasRoom();
+        if (!hasDisk) {
+            lackedDiskNanos = env.nanoTime();
+        }
     }
 
     void makeRoomForLoad() {
@@ -67,6 +75,11 @@ final class Capacity {
     /** As of the last measurement. */
     boolean hasDisk() {
         return hasDisk;
+    }
+
+    /** Under load, a disk at its reserve gains a little room with each shortened log, and loses it again within seconds. */
+    boolean hasSteadyDisk() {
+        return env.nanoTime() - lackedDiskNanos >= STEADY_ROOM.toNanos();
     }
 
     boolean hasMemory() {

@@ -118,6 +118,7 @@ public final class Node implements AutoCloseable {
                 services.ingest,
                 services.backups,
                 services.catalogue,
+                directory.data().resolve("look-ups"),
                 services.ledger::awaitTime,
                 new SelfCheck(services, peers),
                 lanes,

@@ -47,8 +47,8 @@ import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
-import java.util.SortedSet;
-import java.util.TreeSet;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -101,11 +101,11 @@ public final class Listings {
      * release that cannot be read is refused before any of it is sent.
      */
     public Table all(Release release, Selection selection, boolean minuteInRows) {
-        return all(release, null, selection, minuteInRows);
+        return all(release, null, selection, minuteInRows ? Set.of(Extra.MINUTE) : Set.of());
     }
 
     /** The same. With a period, the rows have its change and its marks too. Between its own releases, an hourly or daily rollup has none. */
-    public Table all(Release release, @Nullable Period period, Selection selection, boolean minuteInRows) {
+    public Table all(Release release, @Nullable Period period, Selection selection, Set<Extra> asked) {
         if (period != null && period.spansDays()) {
             throw new Refusal(
                     400,
@@ -116,7 +116,7 @@ public final class Listings {
         boolean isPublished = release.keys().specs().get(filter.keyIndex()).isPublishedAt(release.minute());
         Stream<Reading> readings = isPublished ? shrinkablePages(stop, filter) : Stream.empty();
         Set<Extra> extras = EnumSet.noneOf(Extra.class);
-        extras.addAll(minuteInRows ? Set.of(Extra.MINUTE) : Set.of());
+        extras.addAll(asked);
         extras.addAll(period != null ? Set.of(Extra.CHANGE) : Set.of());
         return table(
                 stop,
@@ -365,8 +365,14 @@ public final class Listings {
             return everyListedOfDay(stop, filter);
         }
         makeRoomForPages();
-        List<byte[]> keys = listedOnAnyDay(stop, selection, filter);
-        return lookUp(keys, stop, Exposure.of(keys.size(), stop));
+        SortedMap<byte[], Integer> keys = listedOnAnyDay(stop, selection, filter);
+        long atTimesUnlisted = keys.values().stream()
+                .filter(days -> days < stop.spans().size())
+                .count();
+        return lookUp(
+                List.copyOf(keys.keySet()),
+                stop,
+                Exposure.ofRanking(keys.size(), (int) atTimesUnlisted, filter.keyIndex(), stop));
     }
 
     /** Keys that may be unlisted, such as those listed only yesterday, have the limits of those that an analyst names. */
@@ -411,18 +417,18 @@ public final class Listings {
         return runs;
     }
 
-    /** In the encoding of the stop's last day. Each day has its own index for the same key or rollup. */
-    private List<byte[]> listedOnAnyDay(Stop stop, Selection selection, KeyFilter filter) {
+    /** With the number of days on which each was itself listed, in the encoding of the stop's last day. Each day has its own index for the same key or rollup. */
+    private SortedMap<byte[], Integer> listedOnAnyDay(Stop stop, Selection selection, KeyFilter filter) {
         Release shown = stop.release();
         Bridge bridge = new Bridge(stop, shown.keys(), editions);
         int keyIndex = filter.keyIndex();
         Set<String> fields = Set.copyOf(shown.keyFields().get(keyIndex));
-        SortedSet<byte[]> keys = new TreeSet<>(Arrays::compareUnsigned);
+        SortedMap<byte[], Integer> keys = new TreeMap<>(Arrays::compareUnsigned);
         Consumer<byte[]> keep = key -> {
             // A row has the last day's total, which may hold a rival's track that an earlier day's did not.
             boolean isShown = !editions.mayHide(keyIndex, shown.keys())
                     || editions.allowsLookUp(shown.keys().decode(key), shown.keys());
-            if (isShown && keys.add(key)) {
+            if (isShown && keys.putIfAbsent(key, 0) == null) {
                 room.reserve(BYTES_PER_CANDIDATE + key.length);
             }
         };
@@ -435,10 +441,10 @@ public final class Listings {
             } else {
                 listedAt(span.end(), new Selection(fields, selection.filters(), selection.search()))
                         .map(values -> shown.keys().encode(keyIndex, values))
-                        .forEach(keep);
+                        .forEach(keep.andThen(key -> keys.computeIfPresent(key, (_, days) -> days + 1)));
             }
         }
-        return List.copyOf(keys);
+        return keys;
     }
 
     private Stream<Map<String, String>> listedAt(Release release, Selection selection) {

@@ -107,7 +107,12 @@ public final class PrivacyReport {
         // A cluster that lost every disk may not know when it began.
         int first =
                 from == null ? earliest : view.schedule().firstPossibleMinute() == 0 ? from : Math.max(from, earliest);
-        List<String> unrecorded = IntStream.rangeClosed(first, to)
+        int[] mayHaveRun = IntStream.rangeClosed(first, to)
+                .filter(day -> day >= view.firstLiveDay()
+                        || spent.byDay().containsKey(day)
+                        || !view.hasImportsBeforeItsStart())
+                .toArray();
+        List<String> unrecorded = IntStream.of(mayHaveRun)
                 .filter(day -> doubted.contains(day) || !spent.byDay().containsKey(day))
                 .mapToObj(Minutes::formatDay)
                 .toList();
@@ -115,7 +120,10 @@ public final class PrivacyReport {
         report.put("from", Minutes.formatDay(first));
         report.put("to", Minutes.formatDay(to));
         report.put("days", to - first + 1);
-        Guarantee together = Guarantee.ofDays(spent.charges(first, to));
+        Guarantee together = Guarantee.ofDays(IntStream.of(mayHaveRun)
+                .boxed()
+                .flatMap(day -> spent.charges(day, day).stream())
+                .toList());
         report.put("epsilon", together.epsilon());
         report.put("delta", together.delta());
         report.put("complete", unrecorded.isEmpty());

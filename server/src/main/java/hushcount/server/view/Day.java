@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param offloaded whether the object store holds its archives in place of the nodes, which only cache them
  * @param cutOff the last publication that the day had before it was cut back, which a returning node may hold
  * @param pricesGivenUp whether the operator has accepted the loss of its table of prices, until a copy turns up
+ * @param importedInput a digest of the events of a day that was imported; null for one that was counted live
  */
 public record Day(
         DayPlan plan,
@@ -52,7 +53,9 @@ public record Day(
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Publication cutOff,
 
         @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_DEFAULT)
-        boolean pricesGivenUp) {
+        boolean pricesGivenUp,
+
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String importedInput) {
     /**
      * Where a day stands. A day has a record from when its plan is frozen until it is erased, and these are all its transitions:
      *
@@ -66,6 +69,7 @@ public record Day(
      * CLOSED, OFFLOADED  CLOSED     it is cut back to what the counters or the store have, or its lost end is restored
      * CLOSED, OFFLOADED  EMPTY      it is cut back, and the counters have saved none of it
      * EMPTY, no record   CLOSED     a backup or a returning node restores it
+     * no record          CLOSED     it is imported
      * any but OPEN       no record  it has expired, and no counter needs its file
      * </pre>
      *
@@ -116,7 +120,8 @@ public record Day(
                 List.of(),
                 false,
                 null,
-                false);
+                false,
+                null);
     }
 
     /** One that lets no day expire. */
@@ -177,6 +182,10 @@ public record Day(
 
     public Day withCutOff(@Nullable Publication later) {
         return edited(day -> day.cutOff = later);
+    }
+
+    public Day importedFrom(String digest) {
+        return edited(day -> day.importedInput = digest);
     }
 
     public Day withGivenUp(List<Integer> shards) {
@@ -242,7 +251,8 @@ public record Day(
                 edit.orderedRises,
                 edit.offloaded,
                 edit.cutOff,
-                edit.pricesGivenUp);
+                edit.pricesGivenUp,
+                edit.importedInput);
     }
 
     /** The components that can change. */
@@ -263,5 +273,8 @@ public record Day(
 
         @Nullable
         Publication cutOff = cutOff();
+
+        @Nullable
+        String importedInput = importedInput();
     }
 }

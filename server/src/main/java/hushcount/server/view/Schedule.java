@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * @param lateness the limit of the settings, by which nodes erase until a day has its plan; null while it is the newest plan's, and at level 4
  * @param writer null at level 4, and until a cluster that is not halted has a store
  * @param incidents in the order of time; none below level 6
+ * @param importing null unless an import is under way or was broken off
  */
 public record Schedule(
         long version,
@@ -44,7 +45,8 @@ public record Schedule(
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable StoreSettings store,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Duration lateness,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable StoreWriter writer,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Incident> incidents) {
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Incident> incidents,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable StagedImport importing) {
     /** Days that follow each other under the same parameters. */
     public record Spending(int firstDay, int lastDay, Parameters parameters) {}
 
@@ -68,7 +70,8 @@ public record Schedule(
                 null,
                 null,
                 null,
-                List.of());
+                List.of(),
+                null);
     }
 
     /** The next version, with other days. */
@@ -129,6 +132,23 @@ public record Schedule(
 
     public Schedule withIncidents(List<Incident> changed) {
         return edited(next -> next.incidents = changed);
+    }
+
+    public Schedule with(StagedImport staged) {
+        return edited(next -> next.importing = staged);
+    }
+
+    public Schedule withoutStagedImport() {
+        return edited(next -> next.importing = null);
+    }
+
+    /** The day whose archives the counters may be given: one on record, or one that is being imported. */
+    public Optional<Day> dayOrStaged(int number) {
+        return day(number).or(() -> stagedDay().filter(staged -> staged.number() == number));
+    }
+
+    Optional<Day> stagedDay() {
+        return Optional.ofNullable(importing).map(StagedImport::day);
     }
 
     public Schedule with(LostDays changed) {
@@ -255,7 +275,8 @@ public record Schedule(
                 next.store,
                 next.lateness,
                 next.writer,
-                next.incidents);
+                next.incidents,
+                next.importing);
     }
 
     /** The components of the next version. */
@@ -280,5 +301,8 @@ public record Schedule(
 
         @Nullable
         StoreWriter writer = writer();
+
+        @Nullable
+        StagedImport importing = importing();
     }
 }

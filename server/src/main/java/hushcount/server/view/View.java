@@ -87,7 +87,29 @@ public record View(long version, Topology topology, Schedule schedule, Progress 
 
     /** Whether the newest publication, or the lack of one, really is the newest that anyone has seen. */
     public boolean latestKnown() {
-        return progress.latestKnown() && (progress.published() != null || !mayHavePredecessor());
+        return progress.latestKnown()
+                && (progress.published() != null || !mayHavePredecessor() || hasImportsBeforeItsStart());
+    }
+
+    /** Whether it knows every day that it ever ran on: it is not halted, and was never rolled back, abandoned a day or replaced a lost cluster. */
+    public boolean hasUnbrokenHistory() {
+        return !progress.halted()
+                && version < ROLLBACK_LEAP
+                && topology.origin().notBeforeMillis() == 0
+                && schedule.lost().equals(LostDays.NONE)
+                && schedule.unrecordedDays().isEmpty();
+    }
+
+    /** With an unbroken history, the day on which the cluster was created. */
+    public int firstLiveDay() {
+        return Minutes.day(topology.origin().firstMinute());
+    }
+
+    /** Whether the days before its first were imported, so that those of them without a record were never published. */
+    public boolean hasImportsBeforeItsStart() {
+        return hasUnbrokenHistory()
+                && !schedule.days().isEmpty()
+                && schedule.days().getFirst().importedInput() != null;
     }
 
     /** Before a cluster's own first release, a hold, a spent budget, an unrecorded day and a closing can only come from an earlier one. */
@@ -176,7 +198,7 @@ public record View(long version, Topology topology, Schedule schedule, Progress 
 
     /** The files of all stored days' prices. Every node keeps them, since a day's values follow from them. */
     public Stream<String> priceTables() {
-        return schedule.days().stream()
+        return Stream.concat(schedule.days().stream(), schedule.stagedDay().stream())
                 .flatMap(day -> Stream.ofNullable(day.plan().calibration().prices()));
     }
 

@@ -80,10 +80,16 @@ class ScopeTest extends WithStagedNode {
             Map.entry(
                     "GET /v1/catalogue/names",
                     List.of("search=a", "search=e&n=3", "name=Bo", "name=Cy", "name=Secret+Album")),
+            Map.entry("GET /v1/catalogue/records", List.of("")),
             Map.entry("GET /v1/catalogue", List.of("")));
 
-    private static final Set<String> WITHOUT_KEYS =
-            Set.of("GET /v1/releases/latest", "GET /v1/privacy", "GET /v1/privacy/budget", "GET /v1/openapi.yaml");
+    /** {@link CopiesTest} has what incidents may name. */
+    private static final Set<String> WITHOUT_KEYS = Set.of(
+            "GET /v1/incidents",
+            "GET /v1/releases/latest",
+            "GET /v1/privacy",
+            "GET /v1/privacy/budget",
+            "GET /v1/openapi.yaml");
 
     private static List<String> each(List<String> parts, String... forms) {
         return parts.stream()

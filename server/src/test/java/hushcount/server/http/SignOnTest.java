@@ -2,6 +2,7 @@ package hushcount.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import com.nimbusds.jwt.PlainJWT;
@@ -11,11 +12,14 @@ import hushcount.server.http.signon.Registration;
 import hushcount.server.identity.Grant;
 import hushcount.server.identity.Role;
 import hushcount.server.identity.SignOn;
+import hushcount.server.identity.Token;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -87,6 +91,47 @@ class SignOnTest extends WithStagedNode {
                         .get("where")
                         .toString())
                 .contains("Harbour", "Rival");
+    }
+
+    /** The claims are drawn from texts, lists and other JSON. Whatever they hold, only a region that they name is readable. */
+    @Test
+    void oneRuleGivesEachPersonTheScopeOfHerClaimAndNothingWithoutIt() throws Exception {
+        node.controller.tokens.add(provider.tokenByClaim(null));
+        node.controller.announce();
+        List<Object> values = List.of("US", "DE", "", " ", "*", "US,DE", 7, true, Map.of("US", "DE"), List.of());
+        Random random = new Random(1);
+        for (int person = 0; person < 40; person++) {
+            List<Object> drawn = random.ints(random.nextInt(3), 0, values.size())
+                    .mapToObj(values::get)
+                    .toList();
+            Object claim = drawn.size() < 2 && random.nextBoolean()
+                    ? drawn.stream().findFirst().orElse(null)
+                    : drawn;
+            String token = provider.sign(provider.memberOf().claim("markets", claim));
+            for (String region : List.of("US", "DE")) {
+                assertThat(statusIn(region, token))
+                        .as("%s for %s", region, claim)
+                        .isIn(drawn.contains(region) ? List.of(200) : List.of(401, 404));
+            }
+        }
+        assertThat(status(provider.sign(provider.memberOf()), "/v1/top")).isEqualTo(401);
+        assertThat(status("markets", "/v1/top")).as("the token's own secret").isEqualTo(401);
+    }
+
+    @Test
+    void aRuleByClaimMayAlsoNeedAGroupAndGivesEachScopeItsOwnRate() throws Exception {
+        node.controller.tokens.add(provider.tokenByClaim("partners"));
+        node.controller.announce();
+        TokenLimits limits = new TokenLimits(() -> 0, () -> 1, new Random(1), new AskedByDay());
+        Token slow = provider.tokenByClaim(null).granted(only("region", "US").atRate(1));
+        IntStream.range(0, 5).forEach(_ -> limits.admitRead(slow));
+
+        assertThat(statusIn("US", provider.sign(provider.memberOf("partners").claim("markets", "US"))))
+                .isEqualTo(200);
+        assertThat(statusIn("US", provider.sign(provider.memberOf().claim("markets", "US"))))
+                .isEqualTo(401);
+        assertThatThrownBy(() -> limits.admitRead(slow)).isInstanceOf(TokenLimits.Exceeded.class);
+        limits.admitRead(slow.granted(only("region", "DE").atRate(1)));
     }
 
     @Test
@@ -246,7 +291,7 @@ class SignOnTest extends WithStagedNode {
     @Test
     void aProviderBeyondLoopbackNeedsTls() {
         assertThatIllegalArgumentException()
-                .isThrownBy(() -> new SignOn("http://id.example", "c", "groups", "g", List.of()))
+                .isThrownBy(() -> new SignOn("http://id.example", "c", "groups", "g", List.of(), Map.of()))
                 .withMessageContaining("https://");
     }
 }

@@ -128,7 +128,8 @@ final class StagedController extends StagedViews implements ControllerClient {
                         null,
                         null,
                         null,
-                        incidents),
+                        incidents,
+                        null),
                 new Progress(
                         published < FIRST ? null : new Publication(published, List.of()),
                         published + 1,

@@ -149,6 +149,7 @@ final class StagedNode implements AutoCloseable {
                 ingest,
                 new StagedBackups(),
                 catalogue,
+                directory.resolve("look-ups"),
                 millis -> CompletableFuture.runAsync(() -> awaitedTimes.add(millis)),
                 new StagedHealth(),
                 new Lanes(),

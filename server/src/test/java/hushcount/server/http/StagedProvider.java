@@ -22,6 +22,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /** A provider that signs whatever a test asks for. The browser tests use a real one. */
 final class StagedProvider implements AutoCloseable {
@@ -65,7 +66,14 @@ final class StagedProvider implements AutoCloseable {
     /** The cluster's token for a group, with the group's name as its name and as its secret. */
     Token tokenFor(String group, Role role, String... scopes) {
         return Token.of(group, role, group)
-                .forGroup(new SignOn(issuer, "hushcount", SignOn.USUAL_CLAIM, group, List.of(scopes)));
+                .forGroup(new SignOn(issuer, "hushcount", SignOn.USUAL_CLAIM, group, List.of(scopes), Map.of()));
+    }
+
+    /** For everybody, or a group's members, with the regions that the claim "markets" has. */
+    Token tokenByClaim(@Nullable String group) {
+        return Token.of("markets", Role.ANALYST, "markets")
+                .forGroup(new SignOn(
+                        issuer, "hushcount", SignOn.USUAL_CLAIM, group, List.of(), Map.of("region", "markets")));
     }
 
     JWTClaimsSet.Builder memberOf(String... groups) {

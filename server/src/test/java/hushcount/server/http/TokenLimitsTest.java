@@ -4,17 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
-import hushcount.fixtures.KnownBug;
 import hushcount.server.identity.Grant;
 import hushcount.server.identity.Role;
 import hushcount.server.identity.Token;
 import hushcount.server.read.release.Exposure;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -32,7 +33,12 @@ class TokenLimitsTest {
     private int nodes = 3;
     private int points = 100;
     private List<Integer> days = List.of(0);
-    private final TokenLimits limits = new TokenLimits(now::get, () -> nodes, new SplittableRandom(1));
+    private final AskedByDay asked = new AskedByDay();
+    private TokenLimits limits = startWith(asked);
+
+    private TokenLimits startWith(AskedByDay sums) {
+        return new TokenLimits(now::get, () -> nodes, new SplittableRandom(1), sums);
+    }
 
     /**
      * The analyst asks every node for the same keys all day, as fast as she is let. Each answer's signal is the keys' extra work,
@@ -143,13 +149,34 @@ class TokenLimitsTest {
     }
 
     @Test
-    @KnownBug(ids = "N514", shownBy = "the waits that hide a week's habit")
     void aLookUpOfSevenDaysWaitsFarLongerThanThatOfOne() {
         Duration ofOneDay = waitsOfHourlyLookUps();
         days = List.of(1, 2, 3, 4, 5, 6, 7);
         assertThat(waitsOfHourlyLookUps())
                 .as("the waits that hide a week's habit")
                 .isGreaterThan(ofOneDay.multipliedBy(2));
+    }
+
+    /** Asking for each of the days alone would give √7 times one day's. */
+    @ParameterizedTest
+    @CsvSource({"1, 48", "100, 3", "16000, 3"})
+    void readingAWeekAtOnceTellsNoMoreOfAHabitThanReadingItsDaysApart(int keys, int nodes) {
+        points = keys;
+        days = List.of(1, 2, 3, 4, 5, 6, 7);
+
+        assertThat(days.size() * separationAfterADay(keys, nodes)).isLessThan(0.7 * Math.sqrt(days.size()));
+    }
+
+    @Test
+    void aRestartGivesADayNoNewAllowance(@TempDir Path folder) {
+        var _ = separationAfter(30, 100, 48);
+        asked.saveTo(folder.resolve("look-ups"));
+
+        limits = startWith(AskedByDay.readFrom(folder.resolve("look-ups")));
+
+        assertThat(lookUp(ANALYST, 100)).isGreaterThan(Duration.ofSeconds(1));
+        days = List.of(1);
+        assertThat(lookUp(ANALYST, 100)).isZero();
     }
 
     private Duration waitsOfHourlyLookUps() {

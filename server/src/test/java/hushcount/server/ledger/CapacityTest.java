@@ -5,6 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import hushcount.env.Environment;
 import hushcount.server.store.DiskGuard;
 import hushcount.server.store.MemoryShares;
+import hushcount.server.view.ManualClock;
+import java.lang.reflect.Proxy;
+import java.util.LongSummaryStatistics;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 class CapacityTest {
@@ -16,6 +20,31 @@ class CapacityTest {
 
         assertThat(capacity.hasMemory()).isTrue();
         assertThat(capacity.slotBudgetBytes()).isLessThan(JUST_OVER);
+    }
+
+    @Test
+    void aDiskThatHoversAtItsReserveIsSteadyOnlyAMinuteAfterItWasLastFull() {
+        var clock = new ManualClock();
+        var env = (Environment) Proxy.newProxyInstance(
+                Environment.class.getClassLoader(),
+                new Class<?>[] {Environment.class},
+                (_, method, arguments) ->
+                        method.invoke(method.getName().equals("nanoTime") ? clock : Environment.SYSTEM, arguments));
+        var freeBytes = new AtomicLong(1L << 40);
+        var capacity = new Capacity(env, new DiskGuard(freeBytes::get, 1 << 20), () -> 0, () -> 0);
+        var none = new LongSummaryStatistics();
+        assertThat(capacity.hasSteadyDisk()).isTrue();
+
+        freeBytes.set(0);
+        capacity.measure(none, none, 0);
+        freeBytes.set(1L << 40);
+        clock.advanceMillis(59_000);
+        capacity.measure(none, none, 0);
+        assertThat(capacity.hasDisk()).isTrue();
+        assertThat(capacity.hasSteadyDisk()).isFalse();
+
+        clock.advanceMillis(1_000);
+        assertThat(capacity.hasSteadyDisk()).isTrue();
     }
 
     @Test

@@ -39,6 +39,12 @@ class CorrectionsIT {
             assertThat(service.read("album", "top?key=album,artist")).containsExactly("Lead");
             assertThat(analyst.read("/v1/counts?album_id=al3").body()).doesNotContain("Surprise");
             service.cli(Role.OPERATOR).run("admin", "catalogue", "remove").ok();
+            assertThat(service.read("album", "top?key=album")).containsExactly("Lead");
+            assertThat(analyst.read("/v1/counts?album=Secret&album_id=al2").status())
+                    .isEqualTo(404);
+            service.cli(Role.OPERATOR)
+                    .run("admin", "catalogue", "remove", "--forget")
+                    .ok();
             assertThat(service.read("album", "top?key=album")).isEmpty();
             assertThat(analyst.read("/v1/counts?album=Secret&album_id=al2").status())
                     .isEqualTo(400);

@@ -81,6 +81,10 @@ final class LabelService implements AutoCloseable {
         CatalogueUpload.send(api(Role.OPERATOR), file, Map.of("_field", "track"));
     }
 
+    void update(String changes) throws IOException {
+        CatalogueUpload.update(api(Role.OPERATOR), Files.writeString(work.resolve("changes.csv"), changes), Map.of());
+    }
+
     void advanceTo(Instant time) {
         now = time;
         cluster.setClock(now);

@@ -3,6 +3,7 @@ package hushcount.cli.e2e.labels;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -26,6 +27,10 @@ final class RandomCatalogue {
         boolean fits(Map<String, String> key) {
             return COLUMNS.stream()
                     .allMatch(column -> key.getOrDefault(column, get(column)).equals(get(column)));
+        }
+
+        String line() {
+            return String.join(",", track, artist, album, label, released);
         }
 
         boolean isOut() {
@@ -102,9 +107,27 @@ final class RandomCatalogue {
         return entries.stream().distinct().toList();
     }
 
+    /** The records of the tracks that differ from an earlier edition, or nothing if none does. */
+    Optional<String> changesSince(List<Entry> earlier) {
+        StringBuilder changes = new StringBuilder();
+        for (String track : TRACKS) {
+            List<Entry> now = recordsOf(track, edition());
+            if (!now.equals(recordsOf(track, earlier))) {
+                now.forEach(entry -> changes.append(entry.line()).append(",false\n"));
+                changes.append(now.isEmpty() ? track + ",,,,,true\n" : "");
+            }
+        }
+        return Optional.of("track,artist,album,label,released,withdrawn\n" + changes)
+                .filter(_ -> !changes.isEmpty());
+    }
+
+    private static List<Entry> recordsOf(String track, List<Entry> edition) {
+        return edition.stream().filter(entry -> entry.track.equals(track)).toList();
+    }
+
     String csv() {
         return edition().stream()
-                .map(entry -> String.join(",", entry.track, entry.artist, entry.album, entry.label, entry.released))
+                .map(Entry::line)
                 .collect(Collectors.joining("\n", "track,artist,album,label,released\n", "\n"));
     }
 }

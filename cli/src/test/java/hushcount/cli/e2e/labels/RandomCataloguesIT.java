@@ -12,6 +12,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
@@ -99,7 +100,13 @@ class RandomCataloguesIT {
     }
 
     private void store(LabelService service, RandomCatalogue catalogue) throws IOException {
-        service.store(catalogue.csv());
+        // Two in three editions arrive as updates.
+        Optional<String> changes = stored.size() % 3 == 0 ? Optional.empty() : catalogue.changesSince(stored.getLast());
+        if (changes.isPresent()) {
+            service.update(changes.get());
+        } else {
+            service.store(catalogue.csv());
+        }
         stored.add(catalogue.edition());
     }
 

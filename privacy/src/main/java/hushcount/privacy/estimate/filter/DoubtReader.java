@@ -38,6 +38,9 @@ final class DoubtReader {
      */
     private static final double UNMEASURED_GROUP = 4;
 
+    /** A group counts as such if its tallies leave this many times its estimates open. At half of it, 1 listed row in 60 was null. */
+    private static final double LEFT_OPEN_IF_UNMEASURED = 8;
+
     /** Noise of a smaller variance rounds to zero, and hides nothing from even the smallest group's tallies. */
     private static final double NO_NOISE = 0.01;
 
@@ -178,7 +181,7 @@ final class DoubtReader {
             return 1;
         }
         double highest = Math.min(tallies.highestRatio(minute), tallies.highestRatio(Anchors.quietest(minute)));
-        return (1 + highest) / (1 + ratioInUse) > UNMEASURED_GROUP ? UNMEASURED_GROUP : 1;
+        return (1 + highest) / (1 + ratioInUse) > LEFT_OPEN_IF_UNMEASURED ? UNMEASURED_GROUP : 1;
     }
 
     /** Where listening is known to be heavy, much may hide in the sparse tiers, so the tallies must leave less open. */

@@ -54,7 +54,9 @@ public record SharedCatalogue(SharedFiles files, ControllerLink controller, Disk
     @Override
     public void requireRoom(long bytes) {
         if (bytes > SharedFiles.SMALL_BYTES && !disk.hasRoom()) {
-            throw new Refusal(413, "The catalogue was not stored: it would leave this node's disk no room for events.");
+            throw new Refusal(
+                    413,
+                    "The catalogue was not stored: it would leave this node's disk no room for events. 'admin catalogue remove --forget' needs none.");
         }
     }
 

@@ -90,6 +90,8 @@ public record Administration(
             case AdminRequest.ShowMaintenance() -> unchanged(new Maintenance(state, nodeReports).describe());
             case AdminRequest.AddIncident(Incident incident) -> new Incidents(state).add(incident);
             case AdminRequest.RemoveIncident(Incident incident) -> new Incidents(state).remove(incident);
+            case AdminRequest.CheckImport(LocalDate from, LocalDate to) ->
+                unchanged(new Imports(state).outlook(from, to));
             case AdminRequest.ListIncidents() -> new Incidents(state).list();
             case AdminRequest.ShowTrouble() -> unchanged(new Triage(state, nodeReports, overdue).examine());
             case AdminRequest.GiveUp(String node) -> giveUp(node);
@@ -116,6 +118,12 @@ public record Administration(
 
     public Decision restore(Protocol.Restoration order) {
         ClosedDay backup = order.day();
+        if (order.importVersion() != null) {
+            Imports imports = new Imports(state);
+            return order.shardsAreIn()
+                    ? imports.close(backup.day(), order.importVersion())
+                    : imports.stage(backup.day());
+        }
         String day = Minutes.formatDay(backup.day().number());
         if (order.shardsAreIn() && backup.longerIn(state.schedule()).isPresent()) {
             return new StoreOrders(state, nodeReports).cutBackTo(backup);
@@ -451,6 +459,11 @@ public record Administration(
         Map<String, Object> answer = describe(token);
         if (tokens().anyMatch(token::equals)) {
             return unchanged(answer);
+        }
+        if (token.takesScopeFromClaims() && state.topology().roster().level().admitsRelease5()) {
+            throw new Refusal(
+                    409,
+                    "A scope from a claim needs a finished upgrade. Run 'hushcount admin upgrade finalize' first.");
         }
         if (tokens().anyMatch(token::clashesWith)) {
             throw new Refusal(409, "There is a token with that name or secret already.");

@@ -270,7 +270,9 @@ public record ControllerBackup(
         for (Token token : laterChanges < ONCE_KEPT_REVOCATIONS ? tokens : List.<Token>of()) {
             // The name of a token that is only spared comes free with the next restore.
             boolean waits = spared != null && ended.contains(spared) && token.clashesWith(spared);
-            if (!waits && !ended.contains(token)) {
+            boolean isTooNew = token.takesScopeFromClaims()
+                    && state.topology().roster().level().admitsRelease5();
+            if (!waits && !isTooNew && !ended.contains(token)) {
                 Stream.of(token, token.setApart())
                         .filter(named -> merged.stream().noneMatch(named::clashesWith))
                         .findFirst()

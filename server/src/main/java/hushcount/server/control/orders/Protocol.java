@@ -31,8 +31,19 @@ public final class Protocol {
      *
      * @param shardsAreIn each counter shard was seen to have two archives that reach the day's last release. If the cluster has
      *     more of the day, the object store was seen to have the shards that are lost.
+     * @param importVersion null unless the day is being imported. Once its shards are in, it is the version that staged it.
      */
-    public record Restoration(String operator, ClosedDay day, boolean shardsAreIn) {}
+    public record Restoration(
+            String operator,
+            ClosedDay day,
+            boolean shardsAreIn,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            Long importVersion) {
+        public Restoration(String operator, ClosedDay day, boolean shardsAreIn) {
+            this(operator, day, shardsAreIn, null);
+        }
+    }
 
     public record ControllerRestoration(Token caller, boolean keepOwnToken, ControllerBackup backup) {}
 

@@ -36,6 +36,7 @@ public final class CapPlanner {
     private final NodeReports nodeReports;
     private final PlanPatience patience;
     private @Nullable CompletableFuture<MeasuredDay> asked;
+    private int askedDay;
 
     public CapPlanner(Environment env, CounterReader counters, NodeReports nodeReports) {
         this.env = env;
@@ -52,14 +53,14 @@ public final class CapPlanner {
                 .upgradedTo(state.topology().roster().level().rules());
         List<Day> days = state.schedule().days();
         Yesterday yesterday = null;
-        if (settings.caps().selfSet()
-                && !days.isEmpty()
-                && capsOf(days.getLast()).selfSet()) {
-            Day day = days.getLast();
+        Optional<Day> imported = ImportedModel.forPlanOf(Calendar.firstUnfrozenDay(state), state.view());
+        Day day = imported.orElse(days.isEmpty() ? null : days.getLast());
+        if (settings.caps().selfSet() && day != null && capsOf(day).selfSet()) {
             Activity activity = null;
             if (!patience.wasSkipped(day.number())) {
                 View.Standing standing = state.view().standing(PlanPatience.releaseOf(day.number()));
-                if (patience.await(state, day.number())) {
+                if (patience.await(state, days.getLast().number()) || askedDay != day.number()) {
+                    askedDay = day.number();
                     asked = null;
                 }
                 activity = standing instanceof View.Published published ? lookUp(state, published) : null;

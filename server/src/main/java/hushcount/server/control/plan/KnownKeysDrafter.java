@@ -4,11 +4,14 @@ import hushcount.env.Environment;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Activity;
 import hushcount.privacy.Calibration;
+import hushcount.privacy.ListingLadder;
 import hushcount.privacy.Parameters;
+import hushcount.privacy.Prices;
 import hushcount.privacy.Publishing;
 import hushcount.privacy.Rise;
 import hushcount.privacy.Tallies;
 import hushcount.privacy.adaptive.KnownKeys;
+import hushcount.privacy.adaptive.LookUps;
 import hushcount.privacy.adaptive.PriceChooser;
 import hushcount.privacy.estimate.Estimator;
 import hushcount.privacy.estimate.HeavyListening;
@@ -30,26 +33,29 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
+import java.time.Duration;
 import java.util.List;
 import java.util.OptionalDouble;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Future;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Writes a day's {@link KnownKeys} and its prices to shared files. They come from the day before's release of 22:55, read as an analyst
  * would, and from the catalogue. A draft takes much heap, so a node makes one at a time, whatever the term.
  */
 public final class KnownKeysDrafter {
+    private static final Logger LOG = LoggerFactory.getLogger(KnownKeysDrafter.class);
+
     /** A release date is a local one, and most releases have had their rise a few days after it. */
     private static final List<Integer> DAYS_TO_RELEASE = List.of(0, 1, -1, -2);
-
-    private static final int LOOK_UPS_AT_ONCE = 8192;
 
     private final Environment env;
     private final KeyHasher hasher;
@@ -58,6 +64,9 @@ public final class KnownKeysDrafter {
     private final HeapLender heap;
     private CompletableFuture<Choice> newest = CompletableFuture.completedFuture(Choice.NONE);
     private CompletableFuture<Choice> written = newest;
+
+    /** Whether the newest draft is to go on without the rest of the catalogue. */
+    private volatile boolean hurried;
 
     public KnownKeysDrafter(
             Environment env, KeyHasher hasher, CounterReader counters, SharedFiles files, HeapLender heap) {
@@ -73,6 +82,7 @@ public final class KnownKeysDrafter {
         CompletableFuture<Choice> result = new CompletableFuture<>();
         newest.cancel(false);
         newest = result;
+        hurried = false;
         Draft draft = new Draft(view, parameters, day, result);
         written = written.handleAsync((_, _) -> draft.write(before), env::spawn);
         var _ = written.thenCompose(draft::share).whenComplete((choice, failure) -> {
@@ -83,6 +93,11 @@ public final class KnownKeysDrafter {
             }
         });
         return result;
+    }
+
+    /** Going through a large catalogue takes minutes. The newest draft then makes do with what it has found. */
+    void hurry() {
+        hurried = true;
     }
 
     private static List<String> firstThatFit(Stream<String> items) {
@@ -97,6 +112,7 @@ public final class KnownKeysDrafter {
         private final Parameters parameters;
         private final int day;
         private final Future<Choice> result;
+        private long lookedUp;
 
         Draft(View view, Parameters parameters, int day, Future<Choice> result) {
             this.view = view;
@@ -133,23 +149,19 @@ public final class KnownKeysDrafter {
                         .filter(keyIndex ->
                                 published.day().plan().calibration().publishing(keyIndex) == Publishing.MINUTELY)
                         .forEach(keyIndex -> readListed(published, keyIndex, known));
-                prices = readTallies(published, known);
+                prices = choosePrices(published, fits ? catalogue : Catalogue.EMPTY, known);
             }
             List<String> releases = firstThatFit(DAYS_TO_RELEASE.stream()
                     .filter(_ -> fits)
                     .flatMap(ahead -> catalogue.itemsReleasedOn(day + ahead)));
-            List<String> all = fits
-                            && catalogue.rows() <= KnownKeys.MOST_IN_SET
-                            && catalogue.items().mapToLong(String::length).sum() <= KnownKeys.MOST_CHARACTERS_IN_SET
-                    ? catalogue.items().toList()
-                    : List.of();
             String table =
                     prices.prices().isEmpty() ? null : files.add(prices.prices().toBytes());
-            return new Choice(save(known, releases, all), known.ladderOf(0), table, prices.meanPrice());
+            return new Choice(
+                    save(known, releases), ListingLadder.endingAt(known.thresholdOf(0)), table, prices.meanPrice());
         }
 
         private void readListed(View.Published before, int keyIndex, KnownKeys known) {
-            int minute = PlanPatience.releaseOf(day - 1);
+            int minute = PlanPatience.releaseOf(before.day().number());
             Page page = null;
             do {
                 requireWanted();
@@ -161,50 +173,56 @@ public final class KnownKeysDrafter {
         }
 
         /** The refused share sets the thresholds, and the counted events tell what prices would cost. */
-        private PriceChooser.Choice readTallies(View.Published before, KnownKeys known) {
+        private PriceChooser.Choice choosePrices(View.Published before, Catalogue catalogue, KnownKeys known) {
             Calibration calibration = before.day().plan().calibration();
             Parameters earlier = calibration.parameters();
             if (!earlier.estimation().enabled()) {
                 return PriceChooser.Choice.NONE;
             }
+            Estimator.Published levels = lookUp(before, HeavyListening.keys(earlier));
             Estimator everyone = Estimators.ofEveryone(
-                    calibration,
-                    0,
-                    0,
-                    lookUp(before, Tallies.keys(earlier, 0, List.of())),
-                    lookUp(before, HeavyListening.keys(earlier)));
+                    calibration, 0, 0, lookUp(before, Tallies.keys(earlier, 0, List.of())), levels);
+            Activity activity = HeavyListening.keys(earlier).size() < Activity.LEVELS
+                    ? null
+                    : Activity.published(
+                            calibration,
+                            IntStream.range(0, Activity.LEVELS)
+                                    .mapToObj(level -> levels.tally(level, Activity.MINUTE))
+                                    .toList());
             everyone.mostRefusedShare(Activity.MINUTE)
-                    .ifPresent(refused -> known.addRefusedShare(calibration, refused));
+                    .ifPresent(refused -> known.addRefusedShare(calibration, refused, activity));
             OptionalDouble counted = everyone.countedEvents(Activity.MINUTE);
             if (counted.isEmpty()) {
                 return PriceChooser.Choice.NONE;
             }
-            List<byte[]> batch = new ArrayList<>();
-            known.forEachToLookUp(calibration, key -> {
-                batch.add(key);
-                if (batch.size() == LOOK_UPS_AT_ONCE) {
-                    readUnlisted(before, batch, known);
-                    batch.clear();
-                }
-            });
-            if (!batch.isEmpty()) {
-                readUnlisted(before, batch, known);
-            }
+            Prices earlierPrices = counters.priceTables()
+                    .pricesOf(calibration)
+                    .orElseThrow(
+                            () -> new IllegalStateException("this node has no copy of the day before's prices yet"));
+            long beganNanos = env.nanoTime();
+            known.lookUp(
+                    new LookUps(calibration, earlierPrices, (keys, counts) -> readUnlisted(before, keys, counts)),
+                    () -> catalogue.items().takeWhile(_ -> !hurried),
+                    catalogue.rows());
+            LOG.info(
+                    "Looked up {} keys in {} s for the prices of {}{}",
+                    lookedUp,
+                    Duration.ofNanos(env.nanoTime() - beganNanos).toSeconds(),
+                    Minutes.formatDay(day),
+                    hurried ? ", until the plan was overdue" : "");
             return known.choosePrices(counted.getAsDouble());
         }
 
         /** Every key is looked up, played or not, and only its published count is read. */
-        private void readUnlisted(View.Published before, List<byte[]> keys, KnownKeys known) {
+        private void readUnlisted(View.Published before, List<byte[]> keys, ObjLongConsumer<byte[]> unlisted) {
             requireWanted();
-            int[] minute = {PlanPatience.releaseOf(day - 1)};
-            List<KeyCounts> counts = counters.lookUp(view.topology(), before, List.copyOf(keys), minute)
-                    .join();
+            int[] minute = {PlanPatience.releaseOf(before.day().number())};
+            List<KeyCounts> counts =
+                    counters.lookUp(view.topology(), before, keys, minute).join();
+            lookedUp += keys.size();
             for (int key = 0; key < keys.size(); key++) {
                 if (!counts.get(key).listed(0)) {
-                    known.addUnlisted(
-                            before.day().plan().calibration(),
-                            keys.get(key),
-                            counts.get(key).count(0));
+                    unlisted.accept(keys.get(key), counts.get(key).count(0));
                 }
             }
         }
@@ -213,8 +231,8 @@ public final class KnownKeysDrafter {
         private Estimator.Published lookUp(View.Published before, List<byte[]> keys) {
             List<Rise> rises = before.day().plan().calibration().rises();
             int[] minutes = IntStream.rangeClosed(0, Rise.periodAt(rises, Activity.MINUTE))
-                    .map(period ->
-                            Minutes.firstOf(day - 1) + Math.min(Activity.MINUTE, Rise.lastMinuteOf(rises, period)))
+                    .map(period -> Minutes.firstOf(before.day().number())
+                            + Math.min(Activity.MINUTE, Rise.lastMinuteOf(rises, period)))
                     .toArray();
             List<KeyCounts> counts = keys.isEmpty()
                     ? List.of()
@@ -222,11 +240,11 @@ public final class KnownKeysDrafter {
             return (position, minute) -> counts.get(position).count(Rise.periodAt(rises, minute));
         }
 
-        private @Nullable String save(KnownKeys known, List<String> releases, List<String> all) throws IOException {
+        private @Nullable String save(KnownKeys known, List<String> releases) throws IOException {
             Path path = files.draft();
             try {
                 try (KnownKeysFile.Writer file = new KnownKeysFile.Writer(path)) {
-                    known.choose(releases, all, (key, deviations) -> {
+                    known.choose(releases, (key, deviations) -> {
                         requireWanted();
                         file.add(hasher.hash(key), key, deviations);
                     });

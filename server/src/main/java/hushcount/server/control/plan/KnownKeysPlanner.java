@@ -39,7 +39,10 @@ public final class KnownKeysPlanner {
 
     /** All that a draft is made from. */
     private record Order(
-            int day, Parameters parameters, @Nullable StoredCatalogue catalogue) {}
+            int day,
+            int modelDay,
+            Parameters parameters,
+            @Nullable StoredCatalogue catalogue) {}
 
     private final KnownKeysDrafter drafter;
     private final PlanPatience patience;
@@ -73,14 +76,15 @@ public final class KnownKeysPlanner {
     }
 
     private Optional<Choice> choose(ControllerState state, Parameters parameters, int day, long nowMillis) {
-        int minute = PlanPatience.releaseOf(day - 1);
-        View.Standing standing = mayHaveListed(state, day - 1) ? state.view().standing(minute) : View.Unreadable.NEVER;
+        int model = ImportedModel.forPlanOf(day, state.view()).map(Day::number).orElse(day - 1);
+        int minute = PlanPatience.releaseOf(model);
+        View.Standing standing = mayHaveListed(state, model) ? state.view().standing(minute) : View.Unreadable.NEVER;
         StoredCatalogue catalogue = state.schedule().catalogue();
         boolean coming = standing == View.Unreadable.NOT_YET;
         if (!coming && !(standing instanceof View.Published) && catalogue == null) {
             return Optional.of(Choice.NONE);
         }
-        Order wanted = new Order(day, parameters, catalogue);
+        Order wanted = new Order(day, model, parameters, catalogue);
         if (patience.await(state, day - 1) || !wanted.equals(order)) {
             order = wanted;
             stopDraft();
@@ -91,7 +95,11 @@ public final class KnownKeysPlanner {
         }
         boolean underWay = draft != null && !draft.isDone();
         long spent = patience.timesSpent(state, nowMillis);
-        if (underWay ? spent >= 2 : spent >= 1 && (coming || draft != null)) {
+        if (underWay && spent >= 1) {
+            drafter.hurry();
+        }
+        // Going through a catalogue may have taken up all of the first wait.
+        if (underWay ? spent >= (catalogue == null ? 2 : 3) : spent >= 1 && (coming || draft != null)) {
             LOG.warn(
                     "{} has no known keys, so keys will be listed later than usual: {}",
                     Minutes.formatDay(day),

@@ -168,7 +168,8 @@ public record ViewPatch(
                 now.store(),
                 now.lateness(),
                 now.writer(),
-                now.incidents());
+                now.incidents(),
+                now.importing());
     }
 
     private Schedule merge(Schedule old, Schedule changes) {
@@ -193,6 +194,7 @@ public record ViewPatch(
                 changes.store(),
                 changes.lateness(),
                 changes.writer(),
-                changes.incidents());
+                changes.incidents(),
+                changes.importing());
     }
 }

@@ -170,14 +170,16 @@ public final class Backups {
         String sender = in.readString();
         int day = in.readInt();
         int shard = in.readInt();
-        View view = views.current();
         Optional<ShardStore> held = copies.apply(shard).map(ShardCopy::store);
-        if (view == null || held.isEmpty()) {
+        if (views.current() == null || held.isEmpty()) {
             throw new IllegalStateException("it has not opened the shard yet");
         }
         ShardStore store = held.get();
         receiving.lock();
         try {
+            // Read under the lock, so that the archive of an earlier try at an import never replaces that of a later
+            // one.
+            View view = Objects.requireNonNull(views.current());
             peerFiles.copy(
                     sender, KIND, "", store.directory.scratch("restore"), PeerFiles.bytesOf(store, day), file -> {
                         FileChecks.checkArchive(file, shard, day, hasher, view);

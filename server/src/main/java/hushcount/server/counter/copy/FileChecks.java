@@ -27,8 +27,9 @@ final class FileChecks {
         try (Archive archive = Archive.open(file)) {
             Commit commit = archive.contents().commit();
             int day = commit.identity().day();
-            Optional<Publication> closing =
-                    view.schedule().day(day).map(known -> known.closing() == null ? known.cutOff() : known.closing());
+            Optional<Publication> closing = view.schedule()
+                    .dayOrStaged(day)
+                    .map(known -> known.closing() == null ? known.cutOff() : known.closing());
             if (closing.isEmpty() || Match.of(commit, closing.get()) != Match.SAME) {
 
                 throw new DamageException("it is not what this cluster published on a closed day");

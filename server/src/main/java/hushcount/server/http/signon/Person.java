@@ -1,6 +1,7 @@
 package hushcount.server.http.signon;
 
 import com.nimbusds.openid.connect.sdk.claims.IDTokenClaimsSet;
+import hushcount.server.admin.Refusal;
 import hushcount.server.identity.Grant;
 import hushcount.server.identity.Role;
 import hushcount.server.identity.SignOn;
@@ -9,9 +10,12 @@ import java.time.Instant;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** The holder of an ID token whose signature was checked. */
 public record Person(Registration registration, IDTokenClaimsSet claims) {
@@ -50,6 +54,7 @@ public record Person(Registration registration, IDTokenClaimsSet claims) {
         List<Token> own = tokens.stream()
                 .filter(token -> token.signOn() != null && isIn(token.signOn()))
                 .filter(works)
+                .flatMap(token -> withClaimedScope(token).stream())
                 .sorted(WIDEST_FIRST)
                 .toList();
         return own.stream()
@@ -59,11 +64,11 @@ public record Person(Registration registration, IDTokenClaimsSet claims) {
                 .filter(works);
     }
 
-    /** The claims that the tokens' groups are sought in, and that the ID token lacks. */
+    /** The claims that the tokens' groups and scopes are sought in, and that the ID token lacks. */
     public List<String> missingClaims(List<Token> tokens) {
         return registration
                 .groupsAmong(tokens)
-                .map(SignOn::claim)
+                .flatMap(SignOn::neededClaims)
                 .distinct()
                 .filter(claim -> claims.getClaim(claim) == null)
                 .toList();
@@ -72,8 +77,36 @@ public record Person(Registration registration, IDTokenClaimsSet claims) {
     private boolean isIn(SignOn signOn) {
         Object groups = claims.getClaim(signOn.claim());
         return registration.equals(Registration.of(signOn))
-                && (groups instanceof Collection<?> several
-                        ? several.contains(signOn.group())
-                        : Objects.equals(groups, signOn.group()));
+                && (signOn.group() == null
+                        || (groups instanceof Collection<?> several
+                                ? several.contains(signOn.group())
+                                : Objects.equals(groups, signOn.group())));
+    }
+
+    /** Empty if a claim is missing or has no value, since a token without that part of its scope would see everything. */
+    private Optional<Token> withClaimedScope(Token token) {
+        Map<String, List<String>> where = new TreeMap<>(token.grant().where());
+        Objects.requireNonNull(token.signOn()).whereFrom().forEach((name, claim) -> where.put(name, valuesOf(claim)));
+        if (where.containsValue(List.of())) {
+            return Optional.empty();
+        }
+        try {
+            return Optional.of(token.granted(
+                    new Grant(where, token.grant().seesAhead(), token.grant().rate())));
+        } catch (IllegalArgumentException e) {
+            throw new Refusal(403, "Your claims name too much: " + e.getMessage() + ".");
+        }
+    }
+
+    /** Sorted, so that the same values are the same reader. */
+    private List<String> valuesOf(String claim) {
+        Object given = claims.getClaim(claim);
+        return (given instanceof Collection<?> several ? several.stream() : Stream.ofNullable(given))
+                .filter(value -> value instanceof String || value instanceof Long)
+                .map(String::valueOf)
+                .filter(value -> !value.isBlank())
+                .distinct()
+                .sorted()
+                .toList();
     }
 }

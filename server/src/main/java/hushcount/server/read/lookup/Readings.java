@@ -158,7 +158,7 @@ public final class Readings {
 
     RowLayout layoutAt(Editions editions, List<Stop> answered) {
         Set<Extra> extras = answered.getFirst().period() != null
-                ? EnumSet.allOf(Extra.class)
+                ? EnumSet.of(Extra.MINUTE, Extra.LISTED, Extra.CHANGE)
                 : EnumSet.of(Extra.MINUTE, Extra.LISTED);
         return new RowLayout(shown, keyIndexes(), extras, answered, editions);
     }

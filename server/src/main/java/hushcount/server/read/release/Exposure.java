@@ -13,10 +13,15 @@ import java.util.stream.IntStream;
  * What the duration of a look-up could tell about one listener.
  *
  * @param keys the most of the look-up's keys that the caps let her touch in a day
- * @param days those that it reads
+ * @param days those that it reads, but for any with a test's epsilon, which protects nobody
  */
 public record Exposure(int keys, List<Integer> days) {
     private static final int ALWAYS_COUNTED_KEYS = 100;
+
+    /** As how many keys of one day it counts, if the listener plays the same keys on each. */
+    public double signal() {
+        return keys * Math.sqrt(Math.max(1, days.size()));
+    }
 
     /** For keys that the analyst has named, in the encoding of the release's day. */
     public static Exposure of(List<byte[]> keys, Release encoding, List<Stop> stops) {
@@ -31,11 +36,23 @@ public record Exposure(int keys, List<Integer> days) {
         return of(keys, List.of(stop), false);
     }
 
+    /**
+     * For a ranking over several days. A daily rollup's key that was listed on all of them is known to have been played on each.
+     *
+     * @param atTimesUnlisted how many of the keys were not listed on one of the days
+     */
+    public static Exposure ofRanking(int keys, int atTimesUnlisted, int keyIndex, Stop stop) {
+        Exposure ofOthers = of(keys, stop);
+        Exposure ofDaily =
+                of(atTimesUnlisted, List.of(stop), isDaily(stop.release().parameters(), keyIndex));
+        return ofDaily.keys > ofOthers.keys ? ofDaily : ofOthers;
+    }
+
     private static Exposure of(int keys, List<Stop> stops, boolean readsDailyRollup) {
-        List<Release> days = Release.lastOfEachDay(Stop.daysOf(stops));
-        int ofOneListener = days.stream()
-                // A test's epsilon protects nobody.
+        List<Release> days = Release.lastOfEachDay(Stop.daysOf(stops)).stream()
                 .filter(day -> day.parameters().epsilon() <= Parameters.MAX_PRODUCTION_EPSILON)
+                .toList();
+        int ofOneListener = days.stream()
                 .mapToInt(day -> keysOfOneListener(day.calibration(), readsDailyRollup))
                 .reduce(ALWAYS_COUNTED_KEYS, Math::max);
         return new Exposure(

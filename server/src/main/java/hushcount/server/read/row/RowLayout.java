@@ -5,6 +5,7 @@ import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.adaptive.KnownKeys;
 import hushcount.server.read.edition.Editions;
+import hushcount.server.read.figure.Figure;
 import hushcount.server.read.figure.Reading;
 import hushcount.server.read.release.Counted;
 import hushcount.server.read.release.Release;
@@ -26,7 +27,9 @@ public final class RowLayout {
     public enum Extra {
         MINUTE,
         LISTED,
-        CHANGE
+        CHANGE,
+        /** Of the change or, without one, of the total. */
+        ERROR_PARTS
     }
 
     static final Column KEYS = new Column("keys", Column.Type.INTEGER);
@@ -62,6 +65,8 @@ public final class RowLayout {
     private final int firstFigureColumn;
     private final int listedColumn;
     private final int unconfirmedColumn;
+    private final int firstPartColumn;
+    private final long roundings;
     private final Counted counted;
     private final Map<Integer, IncidentMarks> marksByMinute = new HashMap<>();
 
@@ -100,6 +105,8 @@ public final class RowLayout {
         listedColumn = add(extras.contains(Extra.LISTED), List.of(LISTED));
         unconfirmedColumn =
                 add(days.stream().map(Release::parameters).anyMatch(KnownKeys::marksUnconfirmed), List.of(UNCONFIRMED));
+        firstPartColumn = add(extras.contains(Extra.ERROR_PARTS), ErrorParts.COLUMNS);
+        roundings = firstPartColumn < 0 ? 0 : stops.getFirst().values();
     }
 
     private static Function<Reading, WatchCoverage> watchAt(List<Stop> stops, Release shown, Editions editions) {
@@ -157,6 +164,10 @@ public final class RowLayout {
         }
         if (unconfirmedColumn >= 0) {
             cells[unconfirmedColumn] = reading.unconfirmed();
+        }
+        Figure figure = reading.coverage() == null ? reading.total() : reading.change();
+        if (firstPartColumn >= 0 && figure != null) {
+            ErrorParts.put(cells, firstPartColumn, figure, roundings);
         }
         return cells;
     }

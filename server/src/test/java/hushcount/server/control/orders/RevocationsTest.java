@@ -15,6 +15,7 @@ import hushcount.server.control.state.Revocations;
 import hushcount.server.identity.Genesis;
 import hushcount.server.identity.Grant;
 import hushcount.server.identity.Role;
+import hushcount.server.identity.SignOn;
 import hushcount.server.identity.Token;
 import hushcount.server.settings.Settings;
 import hushcount.server.view.Level;
@@ -66,6 +67,29 @@ class RevocationsTest {
                 assertThat(cluster.state.topology().tokens()).containsExactlyInAnyOrderElementsOf(working);
             }
         }
+    }
+
+    @Test
+    void aScopeFromAClaimEntersNoViewThatTheLastReleaseMayRead() {
+        Token labels = Token.of("labels", Role.ANALYST, "by claim")
+                .forGroup(new SignOn(
+                        "https://id.example", "c", SignOn.USUAL_CLAIM, null, List.of(), Map.of("label", "labels")));
+        Runnable create = () -> cluster.order(new AdminRequest.CreateToken(labels));
+        setLevel(5);
+        ControllerState upgrading = cluster.state;
+        assertThatThrownBy(create::run).hasMessageContaining("finished upgrade");
+
+        setLevel(6);
+        create.run();
+        assertThat(Json.read(Json.write(cluster.state), ControllerState.class)
+                        .topology()
+                        .tokens())
+                .contains(labels);
+        ControllerBackup backup = backUp();
+
+        cluster.state = upgrading;
+        restore(backup);
+        assertThat(cluster.state.topology().tokens()).doesNotContain(labels);
     }
 
     @ParameterizedTest

@@ -105,6 +105,17 @@ class OverloadTest {
         assertThat(withJudge).hasSize(1);
     }
 
+    /** Clients, released ones too, shrink a refused batch until it has 64 events. */
+    @Test
+    void theSmallestBatchOfAClientIsJudgedInAnyOverload() {
+        run(20, 2, 12);
+        for (int attempt = 0; attempt < 20; attempt++) {
+            var outcome = proposer.submit(batchOf(64));
+            run(4, 2, 12);
+            assertThat(outcome).isCompletedWithValueMatching(Ingest.Judged.class::isInstance);
+        }
+    }
+
     @Test
     void aLeaderThatHasBecomeFastAgainSoonRefusesNothing() {
         run(30, 0.5, 3);

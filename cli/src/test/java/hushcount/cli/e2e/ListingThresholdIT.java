@@ -17,7 +17,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Replays two days. On the second, the first day's tracks are played in a region where none of them was listed. */
 @Lengthy
 @ExtendWith(FixedSecrets.class)
-class ListingLadderIT {
+class ListingThresholdIT {
     private static final int TRACKS = 200;
 
     private final StringBuilder events = new StringBuilder("event_id,user,track,region,time\n");
@@ -25,7 +25,7 @@ class ListingLadderIT {
 
     /** With two plays each, the cap of one play a key refuses half of the first day's events. */
     @ParameterizedTest
-    @CsvSource({"1, 8.1, 9", "2, 9.9, 11"})
+    @CsvSource({"1, 5.9, 6.8", "2, 9.9, 11"})
     void knownKeysAreListedSoonerAfterADayWhoseCapsRefusedLittle(
             int playsEach, double fewestDeviations, double mostDeviations, @TempDir Path work) throws IOException {
         play("local", "DE", "2026-03-05T22:00:00Z", 500, playsEach);

@@ -1,0 +1,83 @@
+package hushcount.cli.read.postgres;
+
+import hushcount.cli.api.Failure;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/** Brings the catalogue, the embargo's minute and the incidents up to date, within the caller's transaction. */
+record CatalogueCopy(Database database, Layout layout, Source source) {
+    private static final List<String> COLUMNS =
+            List.of("id", "title", "artist", "album", "label", "released", "artist_id", "album_id");
+
+    /** Returns whether records may have changed. */
+    boolean refresh() {
+        copyIncidents();
+        String known =
+                database.text("SELECT catalogue_version FROM hushcount_export").orElse(null);
+        // Whether the old records stay is known only once the answer has begun, and no statement can run during a COPY.
+        database.script("CREATE TEMPORARY TABLE IF NOT EXISTS arrived (LIKE catalogue) ON COMMIT DELETE ROWS");
+        Records records = new Records();
+        database.copy("pg_temp.arrived", copy -> source.catalogue(known).forEach(line -> records.take(line, copy)));
+        JsonNode head = records.head();
+        boolean whole = head.required("whole").asBoolean();
+        if (whole) {
+            // Unlike TRUNCATE, this neither blocks readers nor empties the table under them.
+            database.update("DELETE FROM catalogue");
+            if (!records.describeTheItem()) {
+                System.err.println("The catalogue now describes another field than " + layout.item()
+                        + ", so these tables go without it. Export to a new schema.");
+            }
+        }
+        long added = database.update("INSERT INTO catalogue SELECT * FROM pg_temp.arrived");
+        database.update(
+                "UPDATE hushcount_export SET catalogue_version = ?, released_up_to = ?",
+                head.required("version").asString(),
+                head.required("released_up_to").asString());
+        return whole || added > 0;
+    }
+
+    private final class Records {
+        private @Nullable JsonNode head;
+
+        void take(JsonNode line, Consumer<List<@Nullable Object>> copy) {
+            if (head == null) {
+                head = line;
+            } else if (describeTheItem()) {
+                List<@Nullable Object> cells = new ArrayList<>();
+                COLUMNS.forEach(column -> cells.add(FigureRows.cell(line.path(column))));
+                copy.accept(cells);
+            }
+        }
+
+        JsonNode head() {
+            if (head == null) {
+                throw new Failure("the cluster's answer about its catalogue is empty");
+            }
+            return head;
+        }
+
+        boolean describeTheItem() {
+            JsonNode field = head().required("field");
+            return field.isNull() || field.asString().equals(layout.item());
+        }
+    }
+
+    private void copyIncidents() {
+        List<JsonNode> incidents = source.incidents();
+        database.update("DELETE FROM incidents");
+        database.copy("incidents", copy -> {
+            for (JsonNode incident : incidents) {
+                List<@Nullable Object> cells = new ArrayList<>();
+                layout.fields()
+                        .forEach(field -> cells.add(
+                                FigureRows.cell(incident.required("where").path(field))));
+                cells.add(incident.required("first_minute").asString());
+                cells.add(incident.required("last_minute").asString());
+                copy.accept(cells);
+            }
+        });
+    }
+}

@@ -1,0 +1,196 @@
+package hushcount.cli.read.postgres;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import hushcount.cli.api.Failure;
+import hushcount.formats.Json;
+import hushcount.server.catalogue.Catalogue;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.UnaryOperator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/**
+ * The tables for one key. It fills in the names in double braces in their SQL.
+ *
+ * @param item the field that the catalogue describes, as a rule the track. A rollup may lack it.
+ * @param scope that of the exporter's token
+ */
+record Layout(List<String> fields, String item, Map<String, List<String>> scope) {
+    /** It rises with any change to the SQL files that older tables would not have. */
+    private static final int VERSION = 1;
+
+    private static final Pattern BLANK = Pattern.compile("\\{\\{(\\w+)}}");
+
+    /** A field with one of these names gets {@code key_} in front, as in the HTTP interface. */
+    private static final Set<String> OWN_COLUMNS = Set.of(
+            "whole",
+            "minute",
+            "hour",
+            "day",
+            "first_minute",
+            "last_minute",
+            "figure",
+            "low",
+            "high",
+            "quality",
+            "parts",
+            "missing_minutes",
+            "delayed",
+            "delayed_as_of",
+            "listeners",
+            "unmeasured",
+            "count",
+            "stddev",
+            "incomplete",
+            "ctid",
+            "xmin",
+            "xmax",
+            "cmin",
+            "cmax",
+            "tableoid");
+
+    /** Incidents come and go after a row is copied, so the views apply them. OFFSET makes PostgreSQL search them once a row. */
+    private static final String MARKS = """
+            LATERAL (SELECT EXISTS (SELECT FROM incidents i
+                WHERE i.first_minute <= r.last_minute AND r.first_minute <= i.last_minute AND {{touches}}) AS incomplete OFFSET 0) m""";
+
+    private static final String ANSWER = """
+            figure,
+            CASE WHEN incomplete AND low < 0 THEN 0 ELSE low END AS low,
+            CASE WHEN NOT incomplete THEN high END AS high,
+            CASE WHEN figure IS NULL THEN 'unknown' WHEN incomplete THEN 'incomplete' ELSE quality END AS quality""";
+
+    private static final String PARTS = """
+            ROW(ARRAY[{{key}}], first_minute, last_minute, %s, incomplete, delayed, listeners, unmeasured, count, stddev,
+                part_roundings, part_estimate, part_variance, part_bias_down, part_upper_variance, part_upper_bias, part_early,
+                part_early_variance, part_late, part_untimed, part_weight, part_refused_weight, part_unbounded, part_guess,
+                part_withholds_guess)::hushcount_parts AS parts""";
+
+    boolean hasItem() {
+        return fields.contains(item);
+    }
+
+    /** Whether the key's own fields are names, such as an artist's, which a scope or an embargo may hide. */
+    boolean hasNames() {
+        return fields.stream().anyMatch(Catalogue.DETAILS::contains);
+    }
+
+    /** Whether the present catalogue alone tells whose a row is. */
+    boolean goesByCatalogue() {
+        return hasItem() && !hasNames();
+    }
+
+    /** Makes the tables, unless they are there. */
+    void install(Database database) {
+        Map<String, SortedSet<String>> sorted = new TreeMap<>();
+        scope.forEach((name, values) -> sorted.put(name, new TreeSet<>(values)));
+        String identity = Json.MAPPER.writeValueAsString(
+                new TreeMap<>(Map.of("version", VERSION, "key", fields, "item", item, "scope", sorted)));
+        database.transact(() -> {
+            database.lockForCreation();
+            if (database.text("SELECT to_regclass('hushcount_export')").isEmpty()) {
+                database.script(resource("functions.sql"));
+                database.script(sql(resource("tables.sql")));
+                if (goesByCatalogue()) {
+                    database.script(sql(resource("labels.sql")));
+                }
+                database.update("INSERT INTO hushcount_export (layout) VALUES (?)", identity);
+            }
+            Optional<String> found = database.text("SELECT layout FROM hushcount_export");
+            if (!found.equals(Optional.of(Text.stored(identity)))) {
+                throw new Failure(
+                        "this schema holds %s, and this export is of %s. Name another schema in the URL, with currentSchema=NAME."
+                                .formatted(found.orElse("no export"), identity));
+            }
+        });
+    }
+
+    String sql(String template) {
+        return BLANK.matcher(template).replaceAll(blank -> Matcher.quoteReplacement(filling(blank.group(1))));
+    }
+
+    private String filling(String blank) {
+        List<String> others = fields.stream().filter(name -> !name.equals(item)).toList();
+        boolean scopedByCatalogue = scope.keySet().stream().anyMatch(Catalogue.DETAILS::contains);
+        return switch (blank) {
+            case "item" -> Text.identifier(Catalogue.DETAILS.contains(item) ? "key_" + item : nameOf(item));
+            case "key" -> list(fields, "", column -> column);
+            case "key_columns" -> list(fields, "", column -> column + " text COLLATE \"C\" NOT NULL");
+            // The rest of the key may be nothing, so these lists start with their comma.
+            case "others" -> list(others, ", ", column -> column);
+            case "other_columns" -> list(others, ", ", column -> column + " text COLLATE \"C\" NOT NULL");
+            case "others_of_row" -> list(others, ", ", column -> "r." + column);
+            case "no_others" -> list(others, ", ", _ -> "NULL");
+            case "has_others" -> Boolean.toString(!others.isEmpty());
+            // An index of the whole key could be too wide for PostgreSQL.
+            case "leading" -> Text.identifier(nameOf(hasItem() ? item : fields.getFirst()));
+            case "marks" -> sql(MARKS);
+            case "answer" -> ANSWER;
+            case "listed_parts" -> sql(PARTS.formatted(false));
+            case "whole_parts" -> sql(PARTS.formatted(true));
+            case "touches" ->
+                fields.stream()
+                        .map(field -> "coalesce(i.%1$s = r.%1$s, true)".formatted(Text.identifier(nameOf(field))))
+                        .collect(Collectors.joining(" AND "));
+            case "conditions" -> list(fields, "", column -> column + " text COLLATE \"C\"");
+            case "in_export_scope" -> goesByCatalogue() && scopedByCatalogue ? inCatalogue("r") : "true";
+            case "shows_latest" -> shows("latest_rows");
+            case "shows_hourly" -> shows("hourly_rows");
+            case "shows_daily" -> shows("daily_rows");
+            case "shows_incident" ->
+                goesByCatalogue()
+                        ? "EXISTS (SELECT FROM readers) AND (%s IS NULL OR %s)"
+                                .formatted(filling("item"), shows("incidents"))
+                        : shows("incidents");
+            default -> throw new IllegalArgumentException(blank);
+        };
+    }
+
+    /**
+     * A table's row policy. Who may see a row with names depends on the catalogues that its day was counted with, which only the
+     * cluster has. Such rows are kept from all whom a scope or an embargo binds.
+     */
+    private String shows(String table) {
+        if (hasNames()) {
+            return "EXISTS (SELECT FROM readers WHERE label IS NULL AND see_ahead)";
+        }
+        return "EXISTS (SELECT FROM readers WHERE label IS NULL)" + (hasItem() ? " OR " + inCatalogue(table) : "");
+    }
+
+    private String inCatalogue(String table) {
+        return "EXISTS (SELECT FROM catalogue c WHERE c.%1$s = %2$s.%1$s)".formatted(filling("item"), table);
+    }
+
+    private static String list(List<String> names, String start, UnaryOperator<String> form) {
+        return names.isEmpty()
+                ? ""
+                : names.stream()
+                        .map(name -> form.apply(Text.identifier(nameOf(name))))
+                        .collect(Collectors.joining(", ", start, ""));
+    }
+
+    private static String nameOf(String field) {
+        String bare = field.replaceFirst("^(key_)+", "");
+        return OWN_COLUMNS.contains(bare) || bare.startsWith("part_") ? "key_" + field : field;
+    }
+
+    private static String resource(String name) {
+        try (InputStream file = Objects.requireNonNull(Layout.class.getResourceAsStream(name))) {
+            return new String(file.readAllBytes(), UTF_8);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

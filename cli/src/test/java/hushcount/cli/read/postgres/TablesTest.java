@@ -1,0 +1,408 @@
+package hushcount.cli.read.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import hushcount.cli.api.Failure;
+import hushcount.cli.read.postgres.StagedSource.Entry;
+import hushcount.formats.Json;
+import hushcount.formats.Minutes;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CancellationException;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class TablesTest {
+    private static final Layout BY_REGION = new Layout(List.of("track", "region"), "track", Map.of());
+
+    /** The start of 6 March 2026. */
+    private static final int MIDNIGHT = Minutes.firstOf(20518);
+
+    private static final int DAY = Minutes.PER_DAY;
+
+    private static PostgresServer server;
+    private static int schemas;
+
+    private final StagedSource source = new StagedSource();
+    private String schema;
+
+    @BeforeAll
+    static void start() throws Exception {
+        server = new PostgresServer();
+        for (String role : List.of("harbour", "rival", "analyst", "planner", "stranger")) {
+            server.rows("hushcount", "public", "CREATE ROLE " + role + " LOGIN");
+        }
+    }
+
+    @AfterAll
+    static void stop() throws IOException {
+        if (server != null) {
+            server.close();
+        }
+    }
+
+    @BeforeEach
+    void takeANewSchema() {
+        schema = "s" + schemas++;
+        source.listed = List.of(List.of("t1", "US"), List.of("t1", "DE"), List.of("t2", "US"));
+    }
+
+    private List<String> rows(String sql) {
+        return rowsFor("hushcount", sql);
+    }
+
+    private List<String> rowsFor(String role, String sql) {
+        return server.rows(role, schema, sql);
+    }
+
+    private static Instant instantOf(int minute) {
+        return Instant.ofEpochMilli(Minutes.startMillis(minute));
+    }
+
+    /** One run of the command, which walks the minutes as {@code ReleaseWalk} does. */
+    private final class Exporter implements AutoCloseable {
+        final Database database = new Database(server.url(schema));
+        final Tables tables;
+        final TableSink sink;
+        int next;
+
+        Exporter(Layout layout, int first, List<Instant> commits, String... labels) {
+            tables = new Tables(database, layout, source, List.of(labels));
+            sink = new TableSink(tables, commits::add);
+            next = tables.cursor().map(last -> last + 1).orElse(first);
+        }
+
+        Exporter(int first, String... labels) {
+            this(BY_REGION, first, new ArrayList<>(), labels);
+        }
+
+        void walk(IntPredicate isPublished) throws IOException {
+            for (; next <= source.latest; next++) {
+                if (isPublished.test(next)) {
+                    sink.write(instantOf(next));
+                } else {
+                    sink.passUnpublished(instantOf(next));
+                }
+            }
+            sink.caughtUp();
+        }
+
+        void walkTo(int minute) throws IOException {
+            source.latest = minute;
+            walk(_ -> true);
+        }
+
+        void finish() {
+            tables.refreshCatalogue();
+            for (int steps = 0; tables.tidy(); steps++) {
+                assertThat(steps).isLessThan(100);
+            }
+        }
+
+        @Override
+        public void close() {
+            database.close();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void whateverFailsTheTablesHoldExactlyWhatTheirCursorSays(long seed) throws IOException {
+        Random random = new Random(seed);
+        int first = MIDNIGHT - 300 + random.nextInt(60);
+        int abandoned = MIDNIGHT + 60 + random.nextInt(300);
+        IntPredicate isPublished = minute -> minute < abandoned || minute >= MIDNIGHT + DAY;
+        List<Instant> commits = new ArrayList<>();
+        Exporter[] exporters = {new Exporter(BY_REGION, first, commits), new Exporter(BY_REGION, first, commits)};
+        int[] faults = new int[3];
+        Runnable sometimesFail = () -> {
+            int fault = random.nextInt(30);
+            if (fault < faults.length) {
+                faults[fault]++;
+            }
+            switch (fault) {
+                case 0 -> throw new Failure("the node died");
+                case 1 -> throw new CancellationException("the exporter was killed");
+                case 2 -> checkAgainstCursor(first, isPublished);
+                default -> {}
+            }
+        };
+        source.latest = first;
+        while (source.latest < MIDNIGHT + DAY + 150) {
+            source.latest += random.nextInt(isPublished.test(source.latest) ? 50 : 400);
+            int turn = random.nextInt(2);
+            source.beforeEachRow = sometimesFail;
+            try {
+                exporters[turn].walk(isPublished);
+            } catch (Failure _) {
+                // The walk goes on from the minute that failed.
+            } catch (CancellationException _) {
+                exporters[turn].close();
+                exporters[turn] = new Exporter(BY_REGION, first, commits);
+            }
+            checkAgainstCursor(first, isPublished);
+        }
+        source.beforeEachRow = () -> {};
+        for (Exporter exporter : exporters) {
+            exporter.walk(isPublished);
+            exporter.finish();
+            exporter.close();
+        }
+
+        checkAgainstCursor(first, isPublished);
+        assertThat(commits).isSorted().doesNotHaveDuplicates().endsWith(instantOf(source.latest));
+        assertThat(faults).doesNotContain(0);
+        assertThat(rows("SELECT DISTINCT missing_minutes FROM daily WHERE day = '2026-03-06'"))
+                .containsExactly(Integer.toString(MIDNIGHT + DAY - abandoned));
+    }
+
+    /** One statement, and so one snapshot. */
+    private void checkAgainstCursor(int first, IntPredicate isPublished) {
+        List<String> found = new ArrayList<>(rows("""
+                SELECT kind, track, region, (extract(epoch FROM time) / 60)::integer, figure FROM (
+                    SELECT 'cursor', '', '', coalesce(last_minute, 'epoch'), 0 FROM hushcount_export
+                    UNION ALL SELECT 'latest', track, region, minute, figure FROM latest
+                    UNION ALL SELECT 'hour', track, region, hour, figure FROM hourly
+                    UNION ALL SELECT 'day', track, region, day::timestamp AT TIME ZONE 'UTC', figure FROM daily
+                ) everything (kind, track, region, time, figure) ORDER BY kind"""));
+        int cursor = Integer.parseInt(found.removeFirst().split("\\|", -1)[3]);
+        List<String> expected = new ArrayList<>();
+        int[] published =
+                IntStream.rangeClosed(first, cursor).filter(isPublished).toArray();
+        for (int minute : published) {
+            int midnight = minute - minute % DAY;
+            boolean endsEarly = minute < cursor && !isPublished.test(minute + 1);
+            if (minute == published[published.length - 1]) {
+                expected.addAll(linesOf("latest", minute, midnight, minute));
+            }
+            if (endsEarly || minute % 60 == 59) {
+                expected.addAll(linesOf("hour", minute - minute % 60, minute - minute % 60, minute));
+            }
+            if (endsEarly || minute % DAY == DAY - 1) {
+                expected.addAll(linesOf("day", midnight, midnight, minute));
+            }
+        }
+        assertThat(found).containsExactlyInAnyOrderElementsOf(expected);
+    }
+
+    private List<String> linesOf(String kind, int time, int first, int last) {
+        return source.listed.stream()
+                .map(key -> "%s|%s|%s|%d|%d"
+                        .formatted(kind, key.get(0), key.get(1), time, StagedSource.figureOf(key, first, last)))
+                .toList();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2})
+    void eachReaderSeesWhatThePresentCatalogueAllows(long seed) throws IOException {
+        Random random = new Random(seed);
+        List<String> tracks = List.of("t0", "t1", "t2", "t3", "t4", "t5");
+        source.listed =
+                tracks.stream().map(track -> List.of(track, "in " + track)).toList();
+        List<String> dates = List.of("1999", "2026-03", "2026-03-06", "2026-03-06T00:03Z", "2026-03-07", "2027");
+        try (Exporter exporter = new Exporter(MIDNIGHT - 1, "Harbour", "Rival")) {
+            rows("""
+                    INSERT INTO readers VALUES
+                    ('harbour', 'Harbour', false), ('rival', 'Rival', false), ('analyst', NULL, false), ('planner', NULL, true)""");
+            for (int minute = MIDNIGHT - 1; minute < MIDNIGHT + 5; minute++) {
+                source.records = IntStream.range(0, 8)
+                        .mapToObj(number -> new Entry(
+                                tracks.get(random.nextInt(tracks.size())),
+                                "title " + number,
+                                random.nextBoolean() ? "Harbour" : "Rival",
+                                dates.get(random.nextInt(dates.size()))))
+                        .toList();
+                exporter.walkTo(minute);
+                exporter.finish();
+
+                String now = Minutes.format(minute).replace(":00Z", "Z");
+                checkReader("harbour", record -> record.label().equals("Harbour"), false);
+                checkReader("rival", record -> record.label().equals("Rival"), false);
+                checkReader("analyst", record -> record.released().compareTo(now) <= 0, true);
+                checkReader("planner", _ -> true, true);
+                checkReader("stranger", _ -> false, false);
+            }
+        }
+        assertThatThrownBy(() -> rowsFor("harbour", "INSERT INTO readers VALUES ('harbour', 'Rival')"))
+                .hasMessageContaining("permission denied");
+    }
+
+    private void checkReader(String role, Predicate<Entry> isShown, boolean seesEveryKey) {
+        List<Entry> records = source.records.stream().filter(isShown).toList();
+        List<String> own = records.stream().map(Entry::track).distinct().toList();
+        List<String> tracks = source.listed.stream()
+                .map(List::getFirst)
+                .filter(track -> seesEveryKey || own.contains(track))
+                .toList();
+        List<String> expected = new ArrayList<>();
+        records.forEach(record -> expected.add("title|" + record.title()));
+        for (String track : tracks) {
+            List.of("latest", "hourly", "daily").forEach(view -> expected.add(view + "|" + track));
+            for (String item : own) {
+                expected.add("looked up|" + item + " in " + track);
+            }
+        }
+        records.stream()
+                .map(record -> "label|" + record.label() + " " + record.track())
+                .distinct()
+                .forEach(expected::add);
+        assertThat(rowsFor(role, """
+                        SELECT 'title', title FROM catalogue
+                        UNION ALL SELECT 'latest', track FROM latest UNION ALL SELECT 'hourly', track FROM hourly
+                        UNION ALL SELECT 'daily', track FROM daily
+                        UNION ALL SELECT 'looked up', track || ' ' || region FROM label_rows
+                        UNION ALL SELECT DISTINCT 'label', label || ' ' || track FROM label_daily""")).as(role).containsExactlyInAnyOrderElementsOf(expected);
+    }
+
+    @Test
+    void aSumSaysWhatItLacks() throws IOException {
+        source.records =
+                List.of(new Entry("t1", "Listed", "Harbour", "1999"), new Entry("t9", "Not", "Harbour", "1999"));
+        String inGermany = "SELECT (hushcount_sum(parts)).quality FROM label_daily WHERE region = 'DE'";
+        try (Exporter exporter = new Exporter(MIDNIGHT - 61, "Harbour")) {
+            exporter.walkTo(MIDNIGHT);
+            assertThat(rows(inGermany)).containsExactly("unknown");
+            exporter.finish();
+            assertThat(rows(inGermany)).containsExactly("good");
+            assertThat(rows("SELECT (hushcount_sum(parts)).quality FROM label_daily"))
+                    .as("over regions that may never have been listed")
+                    .containsExactly("at least");
+            assertThat(rows("SELECT (hushcount_sum(parts)).quality FROM daily WHERE region = 'DE'"))
+                    .containsExactly("at least");
+            assertThatThrownBy(() -> rows("SELECT hushcount_sum(parts) FROM hourly"))
+                    .hasMessageContaining("share noise");
+
+            source.records = List.of(source.records.getFirst(), new Entry("t8", "Bought", "Harbour", "1999"));
+            exporter.walkTo(MIDNIGHT + 1);
+            assertThat(rows(inGermany)).containsExactly("at least");
+            exporter.finish();
+            assertThat(rows(inGermany)).containsExactly("good");
+        }
+    }
+
+    @Test
+    void aLargeLabelIsFetchedInStepsAlsoForDaysThatWerePassedOver() throws IOException {
+        source.records = IntStream.range(0, 1300)
+                .mapToObj(track -> new Entry("t" + track, "Song", "Harbour", "1999"))
+                .toList();
+        String total =
+                "SELECT (s).quality, (s).days FROM (SELECT hushcount_sum(parts) s FROM label_daily WHERE region = 'US') t";
+        try (Exporter exporter = new Exporter(MIDNIGHT - 1, "Harbour")) {
+            exporter.walkTo(MIDNIGHT);
+            exporter.next = MIDNIGHT + 3 * DAY - 1;
+            exporter.walkTo(exporter.next);
+            assertThat(rows(total)).containsExactly("at least|4");
+            exporter.finish();
+        }
+
+        assertThat(rows(total)).containsExactly("good|4");
+        assertThat(rows("SELECT count(*) FROM label_rows")).containsExactly(Integer.toString(1300 * 2 * 4));
+    }
+
+    @Test
+    void anExportWithALabelsTokenHidesATrackThatHasLeftTheLabel() throws IOException {
+        Layout scoped = new Layout(BY_REGION.fields(), "track", Map.of("label", List.of("Harbour")));
+        String tracks = "SELECT track FROM latest UNION SELECT track FROM hourly UNION SELECT track FROM daily";
+        source.records =
+                List.of(new Entry("t1", "Kept", "Harbour", "1999"), new Entry("t2", "Sold", "Harbour", "1999"));
+        try (Exporter exporter = new Exporter(scoped, MIDNIGHT - 1, new ArrayList<>())) {
+            exporter.walkTo(MIDNIGHT);
+            assertThat(rows(tracks)).containsExactlyInAnyOrder("t1", "t2");
+
+            source.records = source.records.subList(0, 1);
+            exporter.finish();
+            assertThat(rows(tracks)).containsExactly("t1");
+        }
+    }
+
+    @Test
+    void marksThatComeLaterReachRowsThatWereCopiedEarlier() throws IOException {
+        source.records = List.of(new Entry("t1", "Listed", "Harbour", "1999"));
+        String qualities = """
+                SELECT DISTINCT region, quality, high IS NULL FROM (
+                    SELECT region, quality, high FROM daily
+                    UNION ALL SELECT region, quality, high FROM hourly WHERE hour < '2026-03-06Z'
+                    UNION ALL SELECT region, (hushcount_sum(parts)).quality, (hushcount_sum(parts)).high FROM label_daily
+                        WHERE region IS NOT NULL GROUP BY region) marked ORDER BY region""";
+        try (Exporter exporter = new Exporter(MIDNIGHT - 1, "Harbour")) {
+            exporter.walkTo(MIDNIGHT);
+            exporter.finish();
+            source.incidents = List.of(Json.MAPPER.readTree("""
+                    {"first_minute": "2026-03-05T23:10:00Z", "last_minute": "2026-03-05T23:20:00Z", "where": {"region": "DE"}}"""));
+            exporter.walkTo(MIDNIGHT + 1);
+            assertThat(rows(qualities)).containsExactly("DE|incomplete|t", "US|good|f");
+
+            source.incidents = List.of();
+            source.delayedRegions = Set.of("US");
+            exporter.walkTo(MIDNIGHT + 61);
+            exporter.finish();
+            assertThat(rows(qualities)).containsExactly("DE|good|f", "US|delayed|f");
+        }
+    }
+
+    @Test
+    void textStaysText() throws IOException {
+        List<String> texts = List.of(
+                "'); DROP TABLE catalogue; --",
+                "\\N",
+                "\\.",
+                "a\tb\nc\r\\",
+                "{\"é\",🎵}",
+                "a\0",
+                "a" + (char) 0xFFFF + "0");
+        source.listed = texts.stream().map(text -> List.of(text, text)).toList();
+        source.records = texts.stream()
+                .map(text -> new Entry(text, text, texts.getFirst(), "1999"))
+                .toList();
+        try (Exporter exporter = new Exporter(MIDNIGHT - 1, texts.getFirst())) {
+            exporter.walkTo(MIDNIGHT - 1);
+            exporter.finish();
+        }
+
+        List<String> titles = rows("""
+                SELECT title FROM label_daily l JOIN daily d USING (track, region, figure) JOIN catalogue USING (track)""");
+        assertThat(titles).containsAll(texts.subList(0, 5));
+        assertThat(titles.stream().map(Text::original)).containsExactlyInAnyOrderElementsOf(texts);
+    }
+
+    @Test
+    void anyFieldMakesAColumnAndASchemaKeepsItsKey() {
+        Layout odd = new Layout(List.of("track", "day", "a \"b\"; {{key}} ?", "part_late"), "track", Map.of());
+        new Exporter(odd, MIDNIGHT, List.of(), "Harbour").close();
+
+        assertThat(rows("SELECT key_day, \"a \"\"b\"\"; {{key}} ?\", key_part_late FROM label_daily"))
+                .isEmpty();
+        try (Database database = new Database(server.url(schema))) {
+            assertThatThrownBy(() -> new Tables(database, BY_REGION, source, List.of()))
+                    .hasMessageContaining("Name another schema");
+        }
+    }
+
+    @Test
+    void aKeyWithoutItsTrackIsKeptFromLabelsAndOneWithNamesFromAllWhomAnEmbargoBinds() {
+        for (String field : List.of("region", "artist")) {
+            takeANewSchema();
+            new Exporter(new Layout(List.of(field), "track", Map.of()), MIDNIGHT, List.of()).close();
+            rows("""
+                    INSERT INTO readers VALUES ('harbour', 'Harbour', false), ('analyst', NULL, false), ('planner', NULL, true);
+                    INSERT INTO daily_rows VALUES ('Ada', now(), now(), 1, 1, 1, 'good')""");
+
+            assertThat(rowsFor("harbour", "SELECT 1 FROM daily")).isEmpty();
+            assertThat(rowsFor("analyst", "SELECT 1 FROM daily")).hasSize(field.equals("region") ? 1 : 0);
+            assertThat(rowsFor("planner", "SELECT 1 FROM daily")).hasSize(1);
+        }
+    }
+}
