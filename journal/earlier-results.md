@@ -255,7 +255,7 @@ six-core AMD EPYC virtual machine. In the second run every event was a duplicate
 ## An early 4.0.0 beside Flink
 
 `bench/run peer` at e420c927, on a fresh 32-core AMD EPYC virtual machine that ran nothing else, with 1.5 million events a second offered.
-[Running the benchmarks](../docs/internals/benchmarks.md#beside-flink) has the method. **Each case ran once, for one measured minute,** in the order of the table, and passed its checks.
+[Running the benchmarks](../bench/README.md#beside-flink) has the method. **Each case ran once, for one measured minute,** in the order of the table, and passed its checks.
 
 | Case | Events per CPU-second | Taken, millions a second | Ack p99, s | Lag, s | Memory, GB |
 |---|---|---|---|---|---|

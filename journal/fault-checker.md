@@ -123,7 +123,7 @@ What they taught:
 
 ## Bugs found
 
-None of P1 to P5 was broken in the runs that [docs/internals/faults.md](../docs/internals/fault-tests.md#the-checker) sums up.
+None of P1 to P5 was broken in the runs that [docs/internals/faults.md](../bench/faults/README.md#the-checker) sums up.
 
 **A refused event was counted, since fixed.** In a run of `bench/network-faults`, one count was 1 above its bounds from
 the minute in which a one-way cut healed, on a key kept for events at the edges of time. The likely cause is that a forwarding node
@@ -350,12 +350,12 @@ each stall and each minute's lag. Other traffic does not disturb it, but mind th
 - On a machine without Maven's repository, copy `bench/target` and `bench/faults/broker/target` there, and use `bench/run --built`.
 
 The record limits the checker to some thousands of events a second. `--bulk` adds listeners of the
-[shape `tidewell`](../docs/reference/generator.md) at any rate, through four Java clients. Allow them a core for each 500,000 events a second.
+[shape `tidewell`](../generator/README.md) at any rate, through four Java clients. Allow them a core for each 500,000 events a second.
 
     bench/run faults --dir check --rate 200 --bulk 300k:20m,900k:2m --bulk-scale 0.025 --fault-log faults.log
     echo "$(date -u +%FT%T.%3NZ) kill" >> faults.log      # as you cause each fault
 
-For these events, [a sample of keys](../docs/internals/benchmarks.md#what-the-reports-check) is compared with the verdicts. A difference is a
+For these events, [a sample of keys](../bench/README.md#what-the-reports-check) is compared with the verdicts. A difference is a
 `P2_EXACTLY_ONCE`, and so is an event that has no verdict after `--patience`. Waits run from when an event was due, so they include the
 backlog that a fault leaves. `logged_faults` has the worst wait and lag from each line of the log until the next. A test clock here ends its
 minutes when the real one does, and the lag then includes the request that moves it.

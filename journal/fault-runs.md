@@ -102,7 +102,7 @@ write, and `LedgerReplicasTest.aRemovalThatWaitsForARestoreHoldsUpNoOther` has i
 
 ### 2.0.0, before storing copies and cells
 
-Two runs of [the checker](../docs/internals/fault-tests.md#against-a-running-cluster) at commit 71e0f94, each on six one-core, 4 GiB AMD EPYC virtual machines. They had a test
+Two runs of [the checker](../bench/faults/README.md#against-a-running-cluster) at commit 71e0f94, each on six one-core, 4 GiB AMD EPYC virtual machines. They had a test
 clock, no noise, TLS, a rollup and Kafka, and 800 new events a second for 14 minutes. **42 faults broke no promise, but the targets for waits were missed.**
 
 | | Self-set caps, paced | `large.toml`, across midnight |

@@ -109,7 +109,7 @@ The trial wanted a `counted` verdict for every event, but one whose first answer
 
 ### Beside Flink
 
-`bench/run peer --minutes 3` on a fresh 32-core AMD EPYC virtual machine with one disk, which ran nothing else, with 1.5 million events a second offered. [Running the benchmarks](../docs/internals/benchmarks.md#beside-flink) has the method.
+`bench/run peer --minutes 3` on a fresh 32-core AMD EPYC virtual machine with one disk, which ran nothing else, with 1.5 million events a second offered. [Running the benchmarks](../bench/README.md#beside-flink) has the method.
 3.0.0 (404420b2) and 4.0.0 (cc3f63ea) ran in turn, three times each, and Flink once between them. All passed their checks. The host had other tenants, and the runs vary widely.
 
 | Listeners | Program | Thousand events per CPU-second | Taken, millions a second | Ack p99, s | Worst lag, s | Memory, GB |

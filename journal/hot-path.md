@@ -329,7 +329,7 @@ A run of one minute on that last machine made 449,900, but **fell behind** near 
 ### Releases 1.0.0 to 3.0.0 beside Flink
 
 `bench/run peer --cases hushcount,flink` on a fresh 32-core AMD EPYC virtual machine that ran nothing else, with 1.5 million events a second
-offered for one measured minute. [performance.md](../docs/internals/benchmarks.md#beside-flink) has the method. Release 1.0.0 and 2.0.0 (00fabdf) ran in turn, with no
+offered for one measured minute. [performance.md](../bench/README.md#beside-flink) has the method. Release 1.0.0 and 2.0.0 (00fabdf) ran in turn, with no
 warm-up run, so the first row is the machine's first. Every run in this section passed its checks.
 
 | Run | Events per CPU-second | Flink's | Ratio | Verdicts, millions a second | Ack p99, s | Lag, s: ours, Flink's | Memory, GB: ours, Flink's |

@@ -8,7 +8,7 @@ Every copy of a ledger asks three things about every event: was this id counted,
 has the listener had this key. Applying entries was 37% of a node's time. The aims were 150 to 200 ns an event, 16 bytes for
 each counted event plus 64 for each listener, and no more time for a listener with 3,000 events than for one with 30.
 
-**The memory aim is met. Both aims for time are missed.** Current figures are in [the manual](../docs/internals/benchmarks.md).
+**The memory aim is met. Both aims for time are missed.** Current figures are in [the manual](../bench/README.md).
 
 All times here come from a virtual machine (AMD EPYC, 3.4 GHz) at a load average of 20 to 270 on 32 cores. The timed cores ran
 nothing else, but the same code still took from 260 to 420 ns within ten minutes. So compare only figures in one column, which

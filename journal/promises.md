@@ -5,7 +5,7 @@ A test was matched to a promise by the manual or by its methods' names, and was 
 
 | Check | Is |
 |---|---|
-| Record | [The checker](../docs/internals/fault-tests.md#the-checker), which records what clients send and get while real nodes fail. `FaultsIT` runs it. |
+| Record | [The checker](../bench/faults/README.md#the-checker), which records what clients send and get while real nodes fail. `FaultsIT` runs it. |
 | Runs | That model's own recorders, which share no code with the checker. They are [described below](#the-independent-runs), and are not among the tests. |
 
 ## The brief

@@ -52,7 +52,7 @@ network runs through tunnels on their own cores, and the host stops a machine th
 
     LOAD='--schedule 1.5M:1m,4.5M:390s --listeners 41M'
 
-[Fleet runs](../docs/internals/benchmarks.md#runs-on-many-machines) has the commands and explains the columns. A tenth of the events are late, a third are on one key, and
+[Fleet runs](../bench/README.md#runs-on-many-machines) has the commands and explains the columns. A tenth of the events are late, a third are on one key, and
 all are counted. **200 producer processes** ran on 11 or 16 four-core machines. The aims are 1 s for the lag and for the p99 of
 acknowledgements, and a lag of 5 s when a server is lost half a second before the minute's end. Each column is one run (fb1e22d).
 
@@ -141,7 +141,7 @@ started from copies of its folder:
 
 Every node then talked to every other, and to every producer.
 
-The servers were [one-core, 4 GiB machines](#on-separate-machines) at default settings, under a [fleet load](../docs/internals/benchmarks.md#runs-on-many-machines)
+The servers were [one-core, 4 GiB machines](#on-separate-machines) at default settings, under a [fleet load](../bench/README.md#runs-on-many-machines)
 that rose each minute. There was one producer for every three or four servers. A rate is *held* if the p99 of acknowledgements is at
 most 1 s. Each row is one run.
 

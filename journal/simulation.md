@@ -134,7 +134,7 @@ A test checked only that each patch applies, which is how this went unseen. [T27
 | Processors | One or two cores a node, at half to full speed. Each wake-up, message, byte and applied entry costs time, and urgent threads go first more often. |
 | Disks | In memory. A sync takes time. Power loss drops or tears writes that were not synced, and undoes renames. |
 | Network | Latency, bandwidth, and the order of requests within a lane |
-| HTTP, TLS, sockets, Ratis, the commands | Not run. [The fault checker](../docs/internals/fault-tests.md#the-checker) covers them. |
+| HTTP, TLS, sockets, Ratis, the commands | Not run. [The fault checker](../bench/faults/README.md#the-checker) covers them. |
 
 | Kind | Faults |
 |---|---|

@@ -54,7 +54,7 @@ It had those changes, 1.1 to 1.3 GB led by each node, and one slow machine.
 
 ## The figures of the real runs
 
-[`bench/run recovery`](../docs/internals/benchmarks.md#waits-after-faults) on six one-core, 4 GiB virtual machines after `hushcount train`, at 60% of the rate at which they were filled. Their disks read about 600 MB/s, their
+[`bench/run recovery`](../bench/README.md#waits-after-faults) on six one-core, 4 GiB virtual machines after `hushcount train`, at 60% of the rate at which they were filled. Their disks read about 600 MB/s, their
 processors differ by up to twice, and their network takes part of the core. Each column is one run, and gives the longest wait of a probe in seconds, with the release lag in brackets.
 
 | | Target, with 2 GB | Before successors (ae53e75b) | With them (bd67ec6c) | With more state, and one machine that could not keep up |

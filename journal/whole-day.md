@@ -1,6 +1,6 @@
 # A whole day, and runs on many machines
 
-[The manual](../docs/internals/benchmarks.md#runs-on-many-machines) has the commands. All timings here are from one shared 32-core machine whose load
+[The manual](../bench/README.md#runs-on-many-machines) has the commands. All timings here are from one shared 32-core machine whose load
 average was 60 to 200, so CPU-seconds and sizes can be trusted more than wall times.
 
 ## Checking counts when machines share nothing

@@ -25,6 +25,8 @@ class ManualLinksTest {
     @Test
     void everyRelativeLinkAndAnchorResolves() throws IOException {
         List<Path> pages = new ArrayList<>(List.of(ROOT.resolve("README.md"), ROOT.resolve("CHANGELOG.md")));
+        Stream.of("bench", "bench/faults", "generator", "simulation")
+                .forEach(folder -> pages.add(ROOT.resolve(folder).resolve("README.md")));
         try (Stream<Path> files = Files.walk(ROOT.resolve("docs"))) {
             files.filter(ManualLinksTest::isMarkdown).forEach(pages::add);
         }

@@ -20,7 +20,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Locale;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.dataformat.yaml.YAMLMapper;
 
@@ -39,7 +38,7 @@ final class MetricsPage {
 
         String asTable() {
             return table(
-                    List.of("Metric", "Type", "Labels", "Meaning"),
+                    List.of("Metric", "Meaning"),
                     rows.stream().sorted(Comparator.comparing(List::getFirst)));
         }
     }
@@ -62,7 +61,7 @@ final class MetricsPage {
 
     static String alerts(Path rules) {
         return table(
-                List.of("Alert", "Severity", "Meaning", "Remedy"),
+                List.of("Alert", "Severity", "Meaning"),
                 new YAMLMapper().readTree(rules).findParents("alert").stream().map(MetricsPage::alertRow));
     }
 
@@ -72,10 +71,11 @@ final class MetricsPage {
             case INFO -> "_info";
             default -> "";
         };
+        String labels = metric.getLabelNames().isEmpty()
+                ? ""
+                : metric.getLabelNames().stream().sorted().collect(joining(",", "{", "}"));
         return List.of(
-                code(metric.getPrometheusName() + suffix),
-                metric.getType().name().toLowerCase(Locale.ROOT),
-                metric.getLabelNames().stream().sorted().map(Markdown::code).collect(joining(", ")),
+                code(metric.getPrometheusName() + suffix + labels),
                 prose(requireNonNull(metric.getMetadata().getHelp())));
     }
 
@@ -88,7 +88,6 @@ final class MetricsPage {
                 code(rule.required("alert").asString()),
                 rule.at("/labels/severity").asString()
                         + (rule.has("for") ? ", after " + rule.required("for").asString() : ""),
-                prose(summary),
-                prose(rule.at("/annotations/remedy").asString()));
+                prose(summary));
     }
 }

@@ -23,8 +23,7 @@ class ReferencePagesTest {
 
     @Test
     void theCommandsAreCurrent() throws IOException {
-        assertGenerated("commands.md", "commands", CommandsPage.commands());
-        assertGenerated("command-line.md", "connection options", CommandsPage.connectionOptions());
+        assertGenerated("commands.md", "commands", CommandsPage.index());
     }
 
     @Test
