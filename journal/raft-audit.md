@@ -10,7 +10,7 @@ only compared the copies' lists at its end. So it saw a fault only if that had a
 | Assertions inside the replica | A replica knows only its own log. |
 | **Read what leaders send** | Chosen. Every entry goes out with its predecessor and the commit index, so the messages hold the whole history. It needs no change to the product. |
 
-`RaftAudit` does that, and [the manual](../docs/internals/replication.md#the-soak-test) lists its checks. `RaftAuditTest` shows that each one fires.
+`RaftAudit` does that, and [the manual](../bench/faults/README.md#the-soak-test) lists its checks. `RaftAuditTest` shows that each one fires.
 
 **The paper's invariants would rarely catch L76.** They break only if the network then parts along one particular line. So the audit also has the rule that L76 broke: a leader drops the old voters only
 after it has committed the joint entry.
