@@ -37,9 +37,7 @@ final class MetricsPage {
         }
 
         String asTable() {
-            return table(
-                    List.of("Metric", "Meaning"),
-                    rows.stream().sorted(Comparator.comparing(List::getFirst)));
+            return table(List.of("Metric", "Meaning"), rows.stream().sorted(Comparator.comparing(List::getFirst)));
         }
     }
 
