@@ -16,6 +16,28 @@ Values are still shown. Paced caps cannot run dry, and self-set caps' activity b
 | Reading the tallies every four minutes | It finds any dry spell, but nearly quadruples the tallies that each read fetches. |
 | A tally of listeners who ran out | It changes the ledger's verdicts, the budget and the proof. |
 
-**What is left.** If a crowd runs dry within a span and newcomers are then counted, the anchors look like those of uneven listeners, and the interval can still miss.
+**The second fix.** That rule took any later counted events as a sign that the listeners still had points, so newcomers switched it off. But points do not come back: if the same listeners go on, the ratio stays high.
+Now later events count only until the ratio falls under half of the steep span's.
 
-**Test.** `EstimateErrorsTest.soDoesAKeyOfASpansLastMinutesWhereAllRanOutTogether`, in which over 99% of the intervals missed before.
+Fans who repeat a release also make the ratio leap and fall. The first try therefore gave every key a useless upper end for the rest of the day, in 7 of 8 such days under fixed caps.
+So a span is left out if repeats explain it: by the activity under self-set caps, and otherwise by the tally of filled keys. That tally must be the whole day's, since fans fill their key a span before they stop.
+
+The table has the share of readings, up to midnight, whose upper end was too low for a key of the span's last four minutes. Crowds of 100,000 and a million had 120 points, which lasted 10, 16 or 22 minutes.
+The draws and the times of day were not those on which the rule was tried. These are fixed caps; self-set ones differ by under 2 points.
+
+| Other listeners | Before | Now |
+|---|---|---|
+| None, or some who come within the span | 0% | 0% |
+| Come at the span's end | 92% | 0% |
+| Come 100 minutes later | 81% | 0% |
+| As many, who play all day | 45% | 8% |
+| Twenty times as many, who play all day | 97% | 19% |
+| Twice as many, who stop as the crowd comes | 9% | 9% |
+
+It has a cost in small audiences, whose tallies cannot show that repeats explain a span. Of twelve kinds of release day with 100,000 listeners, six under fixed caps and one under self-set caps
+gave a steady key an upper end over four times its raw count in some readings, where none did before. With two million listeners nothing changed.
+
+**What is left.** A span that does not rise steeply is not caught. If the points last 27 of its 32 minutes, nearly every interval of such a key misses, with or without other listeners. So it does where the crowd is small beside its region.
+A lower threshold only moves that edge, since any refused event may have been this key's. For a crowd too small to show in the tallies there is no fix, as for [A14](A14.md).
+
+**Tests.** `EstimateErrorsTest.soDoesAKeyOfASpansLastMinutesWhereAllRanOutTogether`, in which over 99% of the intervals missed before, and `DrySpellsTest`, whose `soItDoesWhereTheCrowdRanOutJustBeforeTheSpansEnd` is expected to fail.
