@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.cli.local.LocalCluster;
 import hushcount.client.HushcountClient;
+import hushcount.fixtures.KnownBug;
 import hushcount.formats.Json;
 import hushcount.server.settings.SettingsToml;
 import java.nio.file.Files;
@@ -23,18 +24,14 @@ import tools.jackson.databind.JsonNode;
 class DelayedFeedIT {
     private static final Instant FIVE = Instant.parse("2026-03-06T05:00:00Z");
     private static final int LISTENERS = 100;
+    private static final String UNMARKED = "the mark on a total that lacks late events";
 
     /** The caps are far larger than anyone needs, which must not thin the sample of delays. */
     private static final String SETTINGS = "privacy.epsilon = 1e7\ncaps.points = 1000000\ncaps.per_key = 1000";
 
     @Test
     void theDelayedRegionIsMarkedAndHasNotMoved(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path work) throws Exception {
-        try (LocalCluster cluster = LocalCluster.builder(work.resolve("cluster"))
-                .nodes(1)
-                .settings(SettingsToml.parse(SETTINGS))
-                .testClock(FIVE)
-                .javaOptions(LocalCluster.QUICK_START)
-                .start()) {
+        try (LocalCluster cluster = start(work, FIVE)) {
             play(cluster);
             Cli cli = Cli.in(work);
             assertThat(List.of("US", "DE"))
@@ -49,6 +46,35 @@ class DelayedFeedIT {
                     .containsExactly("DE 1200 false", "US 300 true");
             aBacklogCountsUntilMidnightAndIsThenMarked(cli, cluster, work);
         }
+    }
+
+    @Test
+    @KnownBug(ids = "A910", shownBy = UNMARKED)
+    void aTotalWhoseBacklogWasRefusedIsMarkedWithoutAnOperator(@TempDir Path work) throws Exception {
+        Instant lastQuarter = Instant.parse("2026-03-06T23:45:00Z");
+        Instant tooLate = lastQuarter.plus(ofMinutes(70));
+        try (LocalCluster cluster = start(work, lastQuarter);
+                HushcountClient client = cluster.client().connect()) {
+            new Tally().send(client, newListeners(LISTENERS, "DE", lastQuarter));
+            cluster.setClock(tooLate);
+            new Tally().send(client, newListeners(10 * LISTENERS, "DE", lastQuarter.plus(ofMinutes(5))));
+            cluster.setClock(tooLate.plus(ofMinutes(15)));
+            cluster.awaitPublished(tooLate.plus(ofMinutes(14)));
+
+            JsonNode total = rows(Cli.in(work), cluster, "get", "track=t", "region=DE", "--minute=2026-03-06T23:59:00Z")
+                    .getFirst();
+            assertThat(total.required("count").asInt()).isEqualTo(LISTENERS);
+            assertThat(total.path("incomplete").asBoolean(false)).as(UNMARKED).isTrue();
+        }
+    }
+
+    private static LocalCluster start(Path work, Instant clock) throws Exception {
+        return LocalCluster.builder(work.resolve("cluster"))
+                .nodes(1)
+                .settings(SettingsToml.parse(SETTINGS))
+                .testClock(clock)
+                .javaOptions(LocalCluster.QUICK_START)
+                .start();
     }
 
     private static void aBacklogCountsUntilMidnightAndIsThenMarked(Cli cli, LocalCluster cluster, Path work)
