@@ -24,6 +24,7 @@ import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
@@ -86,11 +87,16 @@ public final class QuestionsBenchmark implements Callable<Integer> {
     @Option(names = "--events-per-listener", description = "Another mean shows what a stale table of kept shares does.")
     private double eventsPerListener = Shape.TIDEWELL_FANS.eventsPerListener();
 
+    @Option(names = "--shape", description = "So do the other habits of tidewell.")
+    private String shapeName = "tidewell-fans";
+
     @Override
     public Integer call() throws IOException {
         Settings settings = SettingsToml.parse(Files.readString(config));
         Parameters parameters = settings.watch().addTo(settings.privacy(), "track");
-        Model model = new Model(Shape.TIDEWELL_FANS.withEventsPerListener(eventsPerListener), seed);
+        Shape shape =
+                Objects.requireNonNull(Shape.NAMED.get(shapeName), () -> "the shapes are " + Shape.NAMED.keySet());
+        Model model = new Model(shape.withEventsPerListener(eventsPerListener), seed);
         Calibration calibration = Calibration.of(parameters);
         int everyone = model.shape().listeners();
         int[] people = new SplittableRandom(seed)

@@ -22,7 +22,8 @@ class DrySpellsTest {
     private static final String UPPER_END = "the upper end of a key of the span's last minutes";
 
     @ParameterizedTest
-    @CsvSource({"false, 736, 200", "false, 900, 200", "false, 0, 50", "true, 736, 200", "true, 900, 200", "true, 0, 50"})
+    @CsvSource({"false, 736, 200", "false, 900, 200", "false, 0, 50", "true, 736, 200", "true, 900, 200", "true, 0, 50"
+    })
     void aKeyOfTheDryMinutesStaysInItsInterval(boolean selfSet, int othersCome, int othersEvents) {
         Calibration day = calibration(selfSet);
         SimulatedDay others = SimulatedDay.beginningAt(othersCome, day, othersEvents, 2e6, 1);

@@ -168,7 +168,8 @@ final class RepeatReader {
         }
         // Fans may have filled their key in an earlier span, so all of the day's filled keys count.
         double onFilledKeys = caps.perKey() * tallies.leastFillingShare(minute) * (double) tallies.counted(minute);
-        return onFilledKeys >= TELLING_FILLING * (double) tallies.between(anchor, minute).counted();
+        return onFilledKeys
+                >= TELLING_FILLING * (double) tallies.between(anchor, minute).counted();
     }
 
     /** The most events that everyone has lost for want of points. The activity explains too little, so it is taken twice over. */
