@@ -1,6 +1,5 @@
 package hushcount.bench.flink;
 
-import java.util.concurrent.TimeUnit;
 import hushcount.bench.Processes;
 import hushcount.bench.speed.FlinkOrder;
 import hushcount.bench.speed.LagWatch;
@@ -32,6 +31,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
@@ -102,10 +102,11 @@ public final class ConnectorTrial {
                 .toList());
         int threads = LoadDriver.threadsFor(workload.eventsPerSecond());
         Headroom headroom = new Headroom(topic);
-CompletableFuture<Long> doneAtStart = committedAfter(Workload.WARM_UP, topic);
-CompletableFuture<Long> doneAtEnd = committedAfter(workload.end(), topic);
-try (LoadDriver driver = LoadDriver.start(traffic, Share.ALL, threads, begin, () -> jsonSender(topic, headroom, traffic.model()))) {
-Window window = Window.measure(driver, workload, ours);
+        CompletableFuture<Long> doneAtStart = committedAfter(Workload.WARM_UP, topic);
+        CompletableFuture<Long> doneAtEnd = committedAfter(workload.end(), topic);
+        try (LoadDriver driver = LoadDriver.start(
+                traffic, Share.ALL, threads, begin, () -> jsonSender(topic, headroom, traffic.model()))) {
+            Window window = Window.measure(driver, workload, ours);
             long produced = driver.score().acknowledged();
             long unread = produced - topic.committedByConnector();
             boolean caughtUp = Deadline.after(PATIENCE).await(() -> topic.committedByConnector() == produced);
@@ -136,36 +137,39 @@ Window window = Window.measure(driver, workload, ours);
     }
 
     private static CompletableFuture<Long> committedAfter(Duration wait, KafkaFeed topic) {
-return CompletableFuture.supplyAsync(topic::committedByConnector, CompletableFuture.delayedExecutor(wait.toNanos(), TimeUnit.NANOSECONDS));
-}
+        return CompletableFuture.supplyAsync(
+                topic::committedByConnector, CompletableFuture.delayedExecutor(wait.toNanos(), TimeUnit.NANOSECONDS));
+    }
 
-/** Holds the producer back when the cluster is slower, as the Java client would. Or the brokers would delete unread records. */
-private static final class Headroom {
-/** All of it may be in the partitions of one connector. */
-private static final long MOST_UNREAD_BYTES = KafkaFeed.RETAINED_BYTES / 4;
+    /** Holds the producer back when the cluster is slower, as the Java client would. Or the brokers would delete unread records. */
+    private static final class Headroom {
+        /** All of it may be in the partitions of one connector. */
+        private static final long MOST_UNREAD_BYTES = KafkaFeed.RETAINED_BYTES / 4;
 
-private final KafkaFeed topic;
-private long offered;
-private long committed;
+        private final KafkaFeed topic;
+        private long offered;
+        private long committed;
 
-Headroom(KafkaFeed topic) { this.topic = topic; }
+        Headroom(KafkaFeed topic) {
+            this.topic = topic;
+        }
 
-/** All records have the same length. */
-synchronized void await(int records, int recordBytes) {
-offered += records;
-long needed = offered - MOST_UNREAD_BYTES / recordBytes;
-if (committed < needed && !Deadline.after(PATIENCE).await(() -> hasCommitted(needed))) {
-throw new Failure("the connectors have stopped committing");
-}
-}
+        /** All records have the same length. */
+        synchronized void await(int records, int recordBytes) {
+            offered += records;
+            long needed = offered - MOST_UNREAD_BYTES / recordBytes;
+            if (committed < needed && !Deadline.after(PATIENCE).await(() -> hasCommitted(needed))) {
+                throw new Failure("the connectors have stopped committing");
+            }
+        }
 
-private synchronized boolean hasCommitted(long records) {
-committed = topic.committedByConnector();
-return committed >= records;
-}
-}
+        private synchronized boolean hasCommitted(long records) {
+            committed = topic.committedByConnector();
+            return committed >= records;
+        }
+    }
 
-private static Sender jsonSender(Feed topic, Headroom headroom, Model model) {
+    private static Sender jsonSender(Feed topic, Headroom headroom, Model model) {
         EventLines lines = new EventLines(model, EventLines.Format.NDJSON);
         List<byte[]> records = new ArrayList<>();
         return new Sender() {
@@ -179,7 +183,7 @@ private static Sender jsonSender(Feed topic, Headroom headroom, Model model) {
                 byte[][] batch = records.toArray(byte[][]::new);
                 records.clear();
                 headroom.await(batch.length, lines.lineLength());
-return topic.offerAsCounted(batch);
+                return topic.offerAsCounted(batch);
             }
         };
     }

@@ -105,7 +105,9 @@ final class KafkaFeed implements Feed {
                         address(broker, 0),
                         address(broker, 1),
                         list(n -> n + "@" + address(n, 1)),
-                        home.resolve("data"), PARTITION_BYTES / 4, PARTITION_BYTES));
+                        home.resolve("data"),
+                        PARTITION_BYTES / 4,
+                        PARTITION_BYTES));
         if (java("kafka.tools.StorageTool", "format", "-t", CLUSTER_ID, "-c", settings.toString())
                         .waitFor()
                 != 0) {
