@@ -128,7 +128,7 @@ final class ImportCommand implements Callable<Integer> {
                 for (List<LocalDate> days : missingDays(outlook.imported())) {
                     events.count(days, new Steps(cluster, keyIn(dir), events, days.getFirst()));
                 }
-                printTotals(events.leftOut());
+                System.out.println(totals.reportBeside(events.leftOut(), json));
             }
         }
         return totals.of(Verdict.INVALID) > 0 ? SendCommand.SOME_INVALID : 0;
@@ -188,20 +188,6 @@ final class ImportCommand implements Callable<Integer> {
             }
         }
         return stretches;
-    }
-
-    private void printTotals(long leftOut) {
-        if (json) {
-            Map<String, Long> statuses = totals.byStatus();
-            statuses.put("other_days", leftOut);
-            statuses.merge("read", leftOut, Long::sum);
-            System.out.println(Json.MAPPER.writeValueAsString(statuses));
-        } else {
-            System.out.println(totals.table());
-            if (leftOut > 0) {
-                System.out.println(Totals.grouped(leftOut) + " more events are of other times, and were left out.");
-            }
-        }
     }
 
     private static Path keyIn(Path dir) {

@@ -124,7 +124,7 @@ public final class ReplayCommand implements Callable<Integer> {
             DayChoice choice = new DayChoice(spool.finish(), number(from), number(to));
             Replay.Output output = new Replay.Output(out, format, (int) every.toMinutes());
             Replay.Result result = new Replay(spool, choice, settings, catalogue, output).run(totals, refusals);
-            printTotals(intake.atOtherTimes());
+            System.out.println(totals.reportBeside(intake.atOtherTimes(), json));
             writeManifest(result, settings.privacy());
             explain(result, spool.events(), settings.privacy());
         }
@@ -170,20 +170,6 @@ public final class ReplayCommand implements Callable<Integer> {
 
     private static @Nullable Integer number(@Nullable LocalDate day) {
         return day == null ? null : (int) day.toEpochDay();
-    }
-
-    private void printTotals(long onOtherDays) {
-        if (json) {
-            Map<String, Long> statuses = totals.byStatus();
-            statuses.put("other_days", onOtherDays);
-            statuses.merge("read", onOtherDays, Long::sum);
-            System.out.println(Json.MAPPER.writeValueAsString(statuses));
-        } else {
-            System.out.println(totals.table());
-            if (onOtherDays > 0) {
-                System.out.println(Totals.grouped(onOtherDays) + " more events are on other days, and were left out.");
-            }
-        }
     }
 
     /** The manifest comes last, and so marks the folder as complete. It holds nothing exact. */

@@ -1,6 +1,7 @@
 package hushcount.cli.send;
 
 import hushcount.cli.api.Table;
+import hushcount.formats.Json;
 import hushcount.wire.Verdict;
 import hushcount.wire.Verdicts;
 import java.util.LinkedHashMap;
@@ -110,6 +111,17 @@ public final class Totals {
         }
         table.add("total", grouped(read), "");
         return table;
+    }
+
+    /** With the events that lay outside the wanted days, and were never sent. */
+    public synchronized String reportBeside(long leftOut, boolean json) {
+        if (json) {
+            Map<String, Long> statuses = byStatus();
+            statuses.put("other_days", leftOut);
+            statuses.merge("read", leftOut, Long::sum);
+            return Json.MAPPER.writeValueAsString(statuses);
+        }
+        return table() + (leftOut > 0 ? "\n" + grouped(leftOut) + " more events are of other times, and were left out." : "");
     }
 
     public static String grouped(long number) {
