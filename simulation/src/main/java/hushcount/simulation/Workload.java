@@ -65,7 +65,9 @@ final class Workload {
 
     private long offsetMillis() {
         return switch (world.random.nextInt(20)) {
-            case 0 -> -world.random.nextLong(settings.lateness().limit().toMillis() * 3 / 2);
+            case 0 ->
+                -world.random.nextLong(
+                        settings.lateness().at(time.leastMillis()).toMillis() * 3 / 2);
             case 1 -> world.random.nextLong(settings.earliness().toMillis() * 3 / 2);
             default -> -world.random.nextInt(20_000);
         };

@@ -121,7 +121,8 @@ public final class Totals {
             statuses.merge("read", leftOut, Long::sum);
             return Json.MAPPER.writeValueAsString(statuses);
         }
-        return table() + (leftOut > 0 ? "\n" + grouped(leftOut) + " more events are of other times, and were left out." : "");
+        return table()
+                + (leftOut > 0 ? "\n" + grouped(leftOut) + " more events are of other times, and were left out." : "");
     }
 
     public static String grouped(long number) {

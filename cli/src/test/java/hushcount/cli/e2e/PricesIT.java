@@ -75,7 +75,7 @@ class PricesIT {
             cluster.setClock(MIDNIGHT);
             JsonNode privacy =
                     cluster.api(Role.ANALYST).read("/v1/privacy?day=2026-03-07").require();
-            assertThat(privacy.required("mean_price").asDouble()).isBetween(1.1, 2.0);
+            assertThat(privacy.required("mean_price").asDouble()).isBetween(1.31, 2.0);
             assertThat(privacy.required("known_key_stddevs").asDouble())
                     .as("after a day that refused nothing")
                     .isLessThan(9);

@@ -119,7 +119,7 @@ final class Leads implements AutoCloseable {
                 }
                 double pressure = backlogs.ownPressure(copy.shard.id());
                 boolean needsRelief =
-                        copy.proposer.needsRelief(copy.machine.isLarge(), pressure > Throttle.PRESSURE_OF_A_TRICKLE);
+                        copy.proposer.needsRelief(copy.machine.isLarge(), Throttle.admitsOnlyATrickle(pressure));
                 if (isColdWinner && takesEvents) {
                     copy.reconciler.deferToPreferred(copy.shard);
                 } else if (needsRelief || !takesEvents) {

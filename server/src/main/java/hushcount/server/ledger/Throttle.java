@@ -10,8 +10,8 @@ import hushcount.env.Clock;
  */
 final class Throttle {
     static final double HIGHEST_PRESSURE = 2;
-    /** It then admits about 2 MiB a second, a fraction of what one core judges. */
-    static final double PRESSURE_OF_A_TRICKLE = 1.6;
+
+    private static final double PRESSURE_OF_A_TRICKLE = 1.6;
 
     private static final double MOST_BYTES_PER_SECOND = 64 << 20;
     private static final double LEAST_BYTES_PER_SECOND = 256 << 10;
@@ -24,6 +24,11 @@ final class Throttle {
     Throttle(Clock clock) {
         this.clock = clock;
         creditedNanos = clock.nanoTime();
+    }
+
+    /** That is about 2 MiB a second or less, a fraction of what one core judges. */
+    static boolean admitsOnlyATrickle(double pressure) {
+        return pressure > PRESSURE_OF_A_TRICKLE;
     }
 
     /** Whether a batch of that size may be taken now. One that is larger than a burst leaves a debt, which later ones wait for. */

@@ -43,6 +43,18 @@ class ThrottleTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(doubles = {0.5, 1.1, 1.55, 1.65, 2, 50})
+    void aLeaderSeeksReliefOnlyAtAPressureThatAdmitsAboutTwoMebibytesASecond(double pressure) {
+        long admittedBytes = 0;
+        for (int tick = 0; tick < 10 * TICKS_A_SECOND; tick++) {
+            clock.advanceMillis(TICK_MILLIS);
+            admittedBytes += throttle.admits(50_000, pressure) ? 50_000 : 0;
+        }
+
+        assertThat(Throttle.admitsOnlyATrickle(pressure)).isEqualTo(admittedBytes / 10 < 2_400_000);
+    }
+
     @Test
     void aDebtEndsWithTheBacklog() {
         clock.advanceMillis(1000);

@@ -129,6 +129,10 @@ public final class ObjectStore implements AutoCloseable {
         return !kept.versions().isEmpty() || !kept.deleteMarkers().isEmpty();
     }
 
+    boolean hasDataOf(String prefix) {
+        return !versionsOf(prefix).versions().isEmpty();
+    }
+
     boolean hasDeleteMarkerIn(String prefix) {
         return !versionsOf(prefix).deleteMarkers().isEmpty();
     }

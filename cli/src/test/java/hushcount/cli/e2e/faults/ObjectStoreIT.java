@@ -164,7 +164,8 @@ class ObjectStoreIT {
                     "the expired day is deleted",
                     _ -> !store.hasVersionOf("counts/2026-03-05") && !store.hasVersionOf("days/2026-03-05"));
             assertThat(store.names("days/2026-03-06")).hasSize(2);
-            drill.await("the remnant's end", () -> !store.hasVersionOf(remnant));
+            assertThat(store.hasDataOf(remnant)).isFalse();
+            drill.await("the end of the remnant's marker", () -> !store.hasVersionOf(remnant));
             drill.await(
                     "no marker that listings must step over",
                     () -> !store.hasDeleteMarkerIn("witness/") && !store.hasDeleteMarkerIn("days/"));
@@ -487,7 +488,7 @@ class ObjectStoreIT {
     }
 
     private static void playMinuteWithoutTheStore(Drill drill) {
-        drill.send(100);
+        drill.send(1500);
         drill.setClock(drill.now().plus(ofMinutes(1)));
         drill.awaitWithheld("only the object store");
         drill.run("admin", "skip-store-check").ok();

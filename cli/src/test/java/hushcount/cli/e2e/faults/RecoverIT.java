@@ -222,6 +222,8 @@ class RecoverIT {
             ObjectStoreIT.loseEveryMachine(drill);
             Cli.in(work).run("init", "--dir", "other", "--hosts", "127.0.0.1").ok();
             assertThat(statusForOwnerOf(work.resolve("other"), drill)).isEqualTo(401);
+            String proof = proofOf(folder, drill);
+            assertThat(statusFor(proof, drill)).isEqualTo(200);
 
             operator.run(
                             "admin",
@@ -233,6 +235,7 @@ class RecoverIT {
                             "--dir",
                             folder)
                     .ok();
+            assertThat(statusFor(proof, drill)).isEqualTo(401);
             assertThat(statusForOwnerOf(folder, drill)).isEqualTo(409);
         }
     }
