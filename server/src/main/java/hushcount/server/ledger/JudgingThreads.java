@@ -7,8 +7,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.locks.Lock;
-import java.util.concurrent.locks.ReentrantLock;
 
 /** The threads that a node's shards share for judging, and for the reads that judging waits for. */
 final class JudgingThreads implements AutoCloseable {
@@ -24,8 +22,7 @@ final class JudgingThreads implements AutoCloseable {
     /** Of the entries that all shards have judged and cannot propose yet. */
     final AtomicLong heldBackBytes = new AtomicLong();
 
-    /** Held for a step of any shard's file upkeep, so that the node needs the memory for only one checkpoint. */
-    final Lock upkeepTurn = new ReentrantLock(true);
+    final UpkeepTurn upkeepTurn = new UpkeepTurn();
 
     private final ExecutorService judges;
     private final ExecutorService lookUps;

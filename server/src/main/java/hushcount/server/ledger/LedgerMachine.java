@@ -314,7 +314,7 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
                 surroundings.listenersDropped(shard);
             } else if (failedAudit != null) {
                 return false;
-            } else if (kept < firstKeptDay.get() || !takeUpkeepStep(state)) {
+            } else if (kept < firstKeptDay.get() || !setting.threads.upkeepTurn.take(state.files::work)) {
                 Standing now = standing;
                 return now != null && state.rounds.step(now.openMinute(), firstKeptDay.get());
             }
@@ -594,15 +594,6 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
         surroundings.filesGrew();
     }
 
-    private boolean takeUpkeepStep(Loaded state) throws IOException {
-        setting.threads.upkeepTurn.lock();
-        try {
-            return state.files.work();
-        } finally {
-            setting.threads.upkeepTurn.unlock();
-        }
-    }
-
     /**
      * Leaders slow down only for the followers that a majority needs. So a copy whose upkeep is far behind does that work before
      * it applies more, and the entries wait in its log instead of its heap.
@@ -616,7 +607,7 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
                 state.files.writePending();
             }
             if (backlog(0).hasOutrunUpkeep()) {
-                takeUpkeepStep(state);
+                setting.threads.upkeepTurn.takeUrgently(state.files::work);
             }
         } catch (IOException e) {
             LOG.debug("Ledger {} leaves a failed step to its upkeep, which will meet the same failure", shard, e);
