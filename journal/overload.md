@@ -80,6 +80,14 @@ On the same servers, 4.5 million events a second then brought no hand-over, and 
 The runs at 9 million turned out to have filled the disks, so they were not pure overload. With every disk at its reserve, each node that had room for a moment took the
 others' leads. A node now takes a large shard only after a minute with room. That rule has not run on those servers. Handing over for lack of disk stays, since a shard goes on beside one full disk.
 
+## Uneven nodes
+
+Five nodes had 70%, 70%, 70%, 40% and 40% of a core, and were offered a million events a second for a minute. A profile of each thread found [H1110](bugs/H1110.md).
+
+## The client's window
+
+[A model](../experiments/window-model) of one shard found [H1111](bugs/H1111.md).
+
 ## Failover
 
 When a process dies, the system closes its connections. A follower that sees this, and cannot connect again, forgets the leader, and the

@@ -19,6 +19,8 @@ final class Window {
     private int events = FIRST_EVENTS;
     /** It grows quickly up to this, and slowly beyond. */
     private int safeEvents = FIRST_EVENTS;
+    /** Whether a try has failed since the last verdict. */
+    private boolean isInTrouble;
 
     int events() {
         return events;
@@ -26,6 +28,7 @@ final class Window {
 
     /** Beyond what is known to be safe, it grows only while it is used and the answers are prompt. */
     void judged(int sentEvents, long tookMillis) {
+        isInTrouble = false;
         if (tookMillis > PROMPT_MILLIS && sentEvents > FEWEST_EVENTS_IF_SLOW) {
             safeEvents = (int) Math.max(FEWEST_EVENTS_IF_SLOW, sentEvents * PROMPT_MILLIS / tookMillis);
             events = safeEvents;
@@ -36,14 +39,20 @@ final class Window {
         }
     }
 
-    /** The leader had no room for so many. If even the least that is worth sending was too much, it takes nothing now. */
+    /**
+     * The leader had no room for so many. If even the least that is worth sending was too much, it takes nothing now. Only the first
+     * failure after a verdict lowers what is safe: a new leader refuses tries of any size until it is ready, and then has a backlog to take.
+     */
     void overflowed(int sentEvents) {
-        safeEvents = Math.max(Pacer.WORTHWHILE_EVENTS, sentEvents / 4);
-        events = sentEvents <= Pacer.WORTHWHILE_EVENTS ? QUESTION_EVENTS : safeEvents;
+        int fewer = Math.max(Pacer.WORTHWHILE_EVENTS, sentEvents / 4);
+        safeEvents = isInTrouble ? safeEvents : fewer;
+        events = sentEvents <= Pacer.WORTHWHILE_EVENTS ? QUESTION_EVENTS : fewer;
+        isInTrouble = true;
     }
 
     /** Until a leader is found, a try is only a question. */
     void lostLeader() {
         events = QUESTION_EVENTS;
+        isInTrouble = true;
     }
 }

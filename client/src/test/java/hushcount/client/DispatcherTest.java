@@ -288,6 +288,24 @@ class DispatcherTest {
                 .isSorted();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void batchesAreSoonLargeAgainAfterALeaderHasRefusedAllForAWhile(boolean isNewLeader) {
+        Simulation sim = new Simulation(1, 3, 1, null);
+        sim.latencyMillis = _ -> 200;
+        if (isNewLeader) {
+            sim.ledgers.depose(sim.nodes.getFirst());
+        }
+        sim.ledgers.busyShards.add(0);
+        sim.send(100_000);
+        sim.run(5000);
+        sim.ledgers.busyShards.clear();
+
+        sim.run(2000);
+
+        assertThat(sim.ledgers.counted.size()).isGreaterThan(isNewLeader ? 60_000 : 20_000);
+    }
+
     @Test
     void aSmallTryThatItsLeaderHeldForSecondsGoesAgainAtOnce() {
         Simulation sim = new Simulation(1, 3, 1, null);
