@@ -25,18 +25,29 @@ record CatalogueCopy(Database database, Layout layout, Source source) {
         boolean whole = head.required("whole").asBoolean();
         if (whole) {
             // Unlike TRUNCATE, this neither blocks readers nor empties the table under them.
-            database.update("DELETE FROM catalogue");
+            database.update("DELETE FROM catalogue_rows");
             if (!records.describeTheItem()) {
                 System.err.println("The catalogue now describes another field than " + layout.item()
                         + ", so these tables go without it. Export to a new schema.");
             }
         }
-        long added = database.update("INSERT INTO catalogue SELECT * FROM pg_temp.arrived");
+        String releasedUpTo = head.required("released_up_to").asString();
+        moveEmbargoTo(releasedUpTo);
+        long added = database.update(
+                "INSERT INTO catalogue_rows SELECT *, coalesce(released > ?, false) FROM pg_temp.arrived", releasedUpTo);
         database.update(
                 "UPDATE hushcount_export SET catalogue_version = ?, released_up_to = ?",
                 head.required("version").asString(),
-                head.required("released_up_to").asString());
+                releasedUpTo);
         return whole || added > 0;
+    }
+
+    /** The records that are out are many, so they are searched only if the cluster's minute has gone back. */
+    private void moveEmbargoTo(String releasedUpTo) {
+        database.update("UPDATE catalogue_rows SET embargoed = false WHERE embargoed AND released <= ?", releasedUpTo);
+        database.update("""
+                UPDATE catalogue_rows SET embargoed = true
+                WHERE NOT embargoed AND released > ? AND ? < (SELECT released_up_to FROM hushcount_export)""", releasedUpTo, releasedUpTo);
     }
 
     private final class Records {
@@ -67,8 +78,8 @@ record CatalogueCopy(Database database, Layout layout, Source source) {
 
     private void copyIncidents() {
         List<JsonNode> incidents = source.incidents();
-        database.update("DELETE FROM incidents");
-        database.copy("incidents", copy -> {
+        database.update("DELETE FROM incident_rows");
+        database.copy("incident_rows", copy -> {
             for (JsonNode incident : incidents) {
                 List<@Nullable Object> cells = new ArrayList<>();
                 layout.fields()

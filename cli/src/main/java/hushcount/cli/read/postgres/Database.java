@@ -27,7 +27,7 @@ import org.postgresql.copy.CopyIn;
 
 /** One connection, whose search path is the export's schema. */
 final class Database implements AutoCloseable {
-    /** Views that apply their reader's row policies came with it. */
+    /** The oldest that is tested. */
     private static final int LEAST_VERSION = 15;
 
     private static final int COPY_CHARACTERS = 1 << 16;

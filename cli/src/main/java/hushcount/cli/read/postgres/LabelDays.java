@@ -37,6 +37,9 @@ record LabelDays(Database database, Layout layout, Source source) {
                 FROM generate_series((SELECT max(first_minute) FROM label_days), ?, interval '24 hours') day
                 ON CONFLICT DO NOTHING""", first - 1);
         database.update("INSERT INTO label_days VALUES (?, ?) ON CONFLICT DO NOTHING", first, last);
+        database.update(layout.sql("""
+                INSERT INTO listed_keys
+                SELECT {{key}} FROM daily_rows WHERE first_minute = ? EXCEPT SELECT * FROM listed_keys"""), first);
         long newValues = database.update(layout.sql("""
                 INSERT INTO label_values
                 SELECT true{{others}} FROM daily_rows WHERE first_minute = ? EXCEPT SELECT * FROM label_values"""), first);
@@ -96,7 +99,7 @@ record LabelDays(Database database, Layout layout, Source source) {
                     return key;
                 },
                 layout.sql("""
-                        SELECT {{key}} FROM (SELECT {{item}} FROM catalogue JOIN labels USING (label)) t CROSS JOIN label_values
+                        SELECT {{key}} FROM (SELECT {{item}} FROM catalogue_rows JOIN labels USING (label)) t CROSS JOIN label_values
                         EXCEPT SELECT {{key}} FROM label_rows WHERE first_minute = ?
                         """) + "LIMIT " + KEYS_A_STEP,
                 day.first);

@@ -29,7 +29,7 @@ import java.util.stream.Collectors;
  */
 record Layout(List<String> fields, String item, Map<String, List<String>> scope) {
     /** It rises with any change to the SQL files that older tables would not have. */
-    private static final int VERSION = 1;
+    private static final int VERSION = 2;
 
     private static final Pattern BLANK = Pattern.compile("\\{\\{(\\w+)}}");
 
@@ -54,6 +54,9 @@ record Layout(List<String> fields, String item, Map<String, List<String>> scope)
             "count",
             "stddev",
             "incomplete",
+            "embargoed",
+            "read_via",
+            "period_start",
             "ctid",
             "xmin",
             "xmax",
@@ -77,6 +80,27 @@ record Layout(List<String> fields, String item, Map<String, List<String>> scope)
                 part_roundings, part_estimate, part_variance, part_bias_down, part_upper_variance, part_upper_bias, part_early,
                 part_early_variance, part_late, part_untimed, part_weight, part_refused_weight, part_unbounded, part_guess,
                 part_withholds_guess)::hushcount_parts AS parts""";
+
+    private static final String SHOWS_RECORD = """
+            ({{is_own}} OR (SELECT hushcount_unbound($1, true)) OR NOT c.embargoed AND (SELECT hushcount_unbound($1, false)))""";
+
+    /**
+     * A period's rows for a role. Who may see a row with names depends on the catalogues that its day was counted with, which only the
+     * cluster has. Such rows are kept from all whom a scope or an embargo binds.
+     */
+    private static final String FUNCTION_OF_FIGURES = """
+            CREATE FUNCTION hushcount_%1$s(name, timestamptz) RETURNS SETOF %1$s_rows {{as_owner}} AS {{quote}}
+                SELECT * FROM %1$s_rows r WHERE %2$s AND hushcount_unbound($1, {{needs_see_ahead}}) AND {{in_export_scope}}
+                UNION ALL
+                SELECT * FROM %1$s_rows r WHERE %2$s AND NOT hushcount_unbound($1, {{needs_see_ahead}}) AND {{owns_row}} {{quote}}""";
+
+    /** The table itself for a reader who may see all of it, and else the function. views.sql says why. */
+    private static final String SHOWN_FIGURES = """
+            (SELECT 'table' AS read_via, first_minute AS period_start, * FROM %1$s_rows
+                UNION ALL SELECT 'function', p.start, r.*
+                FROM hushcount_starts(current_user, '%1$s') p (start), hushcount_%1$s(current_user, p.start) r) r, {{marks}}
+            WHERE (read_via = 'table') = (NOT {{hides_tracks_from_all}} AND hushcount_planned_unbound({{needs_see_ahead}})
+                AND (SELECT hushcount_unbound(current_user, {{needs_see_ahead}})))""";
 
     boolean hasItem() {
         return fields.contains(item);
@@ -103,6 +127,7 @@ record Layout(List<String> fields, String item, Map<String, List<String>> scope)
             if (database.text("SELECT to_regclass('hushcount_export')").isEmpty()) {
                 database.script(resource("functions.sql"));
                 database.script(sql(resource("tables.sql")));
+                database.script(sql(resource("views.sql")));
                 if (goesByCatalogue()) {
                     database.script(sql(resource("labels.sql")));
                 }
@@ -145,32 +170,30 @@ record Layout(List<String> fields, String item, Map<String, List<String>> scope)
                         .map(field -> "coalesce(i.%1$s = r.%1$s, true)".formatted(Text.identifier(nameOf(field))))
                         .collect(Collectors.joining(" AND "));
             case "conditions" -> list(fields, "", column -> column + " text COLLATE \"C\"");
-            case "in_export_scope" -> goesByCatalogue() && scopedByCatalogue ? inCatalogue("r") : "true";
-            case "shows_latest" -> shows("latest_rows");
-            case "shows_hourly" -> shows("hourly_rows");
-            case "shows_daily" -> shows("daily_rows");
+            case "as_owner" -> "LANGUAGE sql STABLE SECURITY DEFINER SET search_path FROM CURRENT";
+            // It ends a function's body, so it is too long for any field's name to hold.
+            case "quote" -> "$" + "q".repeat(String.join(item, fields).length() + item.length()) + "$";
+            case "is_own" -> "c.label = ANY (ARRAY(SELECT label FROM hushcount_rights($1)))";
+            case "shows_record" -> sql(SHOWS_RECORD);
+            case "needs_see_ahead" -> Boolean.toString(hasNames());
+            case "hides_tracks_from_all" -> Boolean.toString(goesByCatalogue() && scopedByCatalogue);
+            case "owns_row" -> goesByCatalogue() ? inCatalogue("{{is_own}}") : "false";
+            case "in_export_scope" -> goesByCatalogue() && scopedByCatalogue ? inCatalogue("{{shows_record}}") : "true";
             case "shows_incident" ->
-                goesByCatalogue()
-                        ? "EXISTS (SELECT FROM readers) AND (%s IS NULL OR %s)"
-                                .formatted(filling("item"), shows("incidents"))
-                        : shows("incidents");
+                sql("(SELECT hushcount_unbound($1, {{needs_see_ahead}})) OR {{owns_row}}"
+                        + (goesByCatalogue() ? " OR {{item}} IS NULL AND EXISTS (SELECT FROM hushcount_rights($1))" : ""));
+            case "function_of_latest" -> sql(FUNCTION_OF_FIGURES.formatted("latest", "true"));
+            case "function_of_hourly" -> sql(FUNCTION_OF_FIGURES.formatted("hourly", "first_minute = $2"));
+            case "function_of_daily" -> sql(FUNCTION_OF_FIGURES.formatted("daily", "first_minute = $2"));
+            case "shown_of_latest" -> sql(SHOWN_FIGURES.formatted("latest"));
+            case "shown_of_hourly" -> sql(SHOWN_FIGURES.formatted("hourly"));
+            case "shown_of_daily" -> sql(SHOWN_FIGURES.formatted("daily"));
             default -> throw new IllegalArgumentException(blank);
         };
     }
 
-    /**
-     * A table's row policy. Who may see a row with names depends on the catalogues that its day was counted with, which only the
-     * cluster has. Such rows are kept from all whom a scope or an embargo binds.
-     */
-    private String shows(String table) {
-        if (hasNames()) {
-            return "EXISTS (SELECT FROM readers WHERE label IS NULL AND see_ahead)";
-        }
-        return "EXISTS (SELECT FROM readers WHERE label IS NULL)" + (hasItem() ? " OR " + inCatalogue(table) : "");
-    }
-
-    private String inCatalogue(String table) {
-        return "EXISTS (SELECT FROM catalogue c WHERE c.%1$s = %2$s.%1$s)".formatted(filling("item"), table);
+    private String inCatalogue(String condition) {
+        return sql("EXISTS (SELECT FROM catalogue_rows c WHERE c.{{item}} = r.{{item}} AND " + condition + ")");
     }
 
     private static String list(List<String> names, String start, UnaryOperator<String> form) {

@@ -12,38 +12,37 @@ CREATE TABLE label_rows (LIKE latest_rows);
 CREATE INDEX ON label_rows ({{item}}, first_minute);
 CREATE INDEX ON label_rows (first_minute);
 
+-- Every key that a day has listed. A label learns only of the regions in which one of its own tracks was listed.
+CREATE TABLE listed_keys ({{key_columns}});
+CREATE INDEX ON listed_keys ({{item}});
+
 -- It has a row for each track, value and day, also where none has been fetched, so that a sum knows what it lacks. For the same
 -- reason each track and day has a row of nulls, which stands for the values that were never listed.
-CREATE VIEW label_daily WITH (security_invoker) AS
-SELECT label, {{key}}, (first_minute AT TIME ZONE 'UTC')::date AS day, {{answer}}, missing_minutes, delayed_as_of, {{whole_parts}}
-FROM (
-    SELECT *
-    FROM (SELECT DISTINCT label, {{item}} FROM catalogue JOIN labels USING (label)) t
-    CROSS JOIN (SELECT whole{{others}} FROM label_values UNION ALL SELECT true{{no_others}} WHERE {{has_others}}) v
-    CROSS JOIN (SELECT first_minute FROM label_days) d
-    LEFT JOIN label_rows USING ({{key}}, first_minute)
-) r, {{marks}};
+CREATE VIEW label_grid AS
+SELECT *
+FROM (SELECT label, {{item}}, bool_and(embargoed) AS embargoed FROM catalogue_rows JOIN labels USING (label) GROUP BY 1, 2) t
+CROSS JOIN (SELECT whole{{others}} FROM label_values UNION ALL SELECT true{{no_others}} WHERE {{has_others}}) v
+CROSS JOIN (SELECT first_minute FROM label_days) d
+LEFT JOIN label_rows USING ({{key}}, first_minute);
 
-ALTER TABLE labels ENABLE ROW LEVEL SECURITY;
-CREATE POLICY scope ON labels FOR SELECT USING (EXISTS (SELECT FROM catalogue c WHERE c.label = labels.label));
+-- As in views.sql, readers get these rows only from functions.
+CREATE FUNCTION hushcount_label_days(name) RETURNS TABLE (label text, period_start timestamptz) {{as_owner}} ROWS 20 AS $$
+    SELECT label, first_minute FROM labels l, label_days
+    WHERE (l.label IN (SELECT label FROM hushcount_rights($1)) OR (SELECT hushcount_unbound($1, false)))
+        AND EXISTS (SELECT FROM catalogue_rows c WHERE c.label = l.label AND {{shows_record}} OFFSET 0) $$;
 
-ALTER TABLE label_days ENABLE ROW LEVEL SECURITY;
-CREATE POLICY readers ON label_days FOR SELECT USING (EXISTS (SELECT FROM readers));
+CREATE FUNCTION hushcount_label_day(name, text, timestamptz) RETURNS SETOF label_grid {{as_owner}} AS {{quote}}
+    SELECT * FROM label_grid c
+    WHERE label = $2 AND first_minute = $3 AND {{shows_record}} AND (
+        (SELECT hushcount_unbound($1, false))
+        OR NOT ({{has_others}} AND ROW(true{{others}}) IS NOT NULL)
+        OR (whole{{others}}) IN (
+            SELECT DISTINCT true{{others_of_row}} FROM listed_keys r JOIN catalogue_rows c USING ({{item}}) WHERE {{is_own}})) {{quote}};
 
--- A label learns only of the regions in which one of its own tracks was listed.
-ALTER TABLE label_values ENABLE ROW LEVEL SECURITY;
-CREATE POLICY scope ON label_values FOR SELECT USING (
-    EXISTS (SELECT FROM readers WHERE label IS NULL)
-    OR NOT {{has_others}}
-    OR (whole{{others}}) IN (
-        SELECT DISTINCT true{{others_of_row}} FROM daily_rows r JOIN catalogue c USING ({{item}})
-        WHERE c.label IN (SELECT label FROM readers)));
+CREATE VIEW label_daily AS
+SELECT d.label, {{key}}, (period_start AT TIME ZONE 'UTC')::date AS day, {{answer}}, missing_minutes, delayed_as_of, {{whole_parts}}
+FROM hushcount_label_days(current_user) d, hushcount_label_day(current_user, d.label, d.period_start) r, {{marks}};
 
-ALTER TABLE label_rows ENABLE ROW LEVEL SECURITY;
-CREATE POLICY scope ON label_rows FOR SELECT USING (
-    EXISTS (SELECT FROM catalogue c WHERE c.{{item}} = label_rows.{{item}})
-    AND (true{{others}}) IN (SELECT whole{{others}} FROM label_values));
-
-GRANT SELECT ON labels, label_days, label_values, label_rows, label_daily TO PUBLIC;
+GRANT SELECT ON label_daily TO PUBLIC;
 
 INSERT INTO label_values (whole) SELECT true WHERE NOT {{has_others}};

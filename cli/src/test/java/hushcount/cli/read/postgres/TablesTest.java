@@ -263,8 +263,86 @@ class TablesTest {
                         SELECT 'title', title FROM catalogue
                         UNION ALL SELECT 'latest', track FROM latest UNION ALL SELECT 'hourly', track FROM hourly
                         UNION ALL SELECT 'daily', track FROM daily
-                        UNION ALL SELECT 'looked up', track || ' ' || region FROM label_rows
+                        UNION ALL SELECT 'looked up', track || ' ' || region FROM (
+                            SELECT DISTINCT track, region FROM label_daily WHERE figure IS NOT NULL) found
                         UNION ALL SELECT DISTINCT 'label', label || ' ' || track FROM label_daily""")).as(role).containsExactlyInAnyOrderElementsOf(expected);
+    }
+
+    /** The two schemas differ only in what the role may not see. A plan shows both the planner's estimates and the rows that it met. */
+    @ParameterizedTest
+    @ValueSource(strings = {"harbour", "analyst", "stranger"})
+    void noPlanTellsOfHiddenRows(String role) throws IOException {
+        List<List<String>> plans = new ArrayList<>();
+        for (String secret : List.of("b", "x")) {
+            takeANewSchema();
+            List<Entry> records = new ArrayList<>(List.of(new Entry("own", "own", "Harbour", "1999")));
+            IntStream.range(0, 200).forEach(n -> records.add(new Entry(secret + n, secret + n, "Rival", "2027")));
+            source.records = records;
+            // A reader without a label sees every listed key.
+            source.listed = records.stream()
+                    .limit(role.equals("analyst") ? 1 : records.size())
+                    .map(record -> List.of(record.track(), "US"))
+                    .toList();
+            source.incidents = List.of(Json.MAPPER.readTree("""
+                    {"first_minute": "2026-03-05T23:10:00Z", "last_minute": "2026-03-05T23:20:00Z", "where": {"track": "%s"}}""".formatted(role.equals("analyst") ? "own" : secret + 0)));
+            try (Exporter exporter = new Exporter(MIDNIGHT - 1, "Harbour", "Rival")) {
+                exporter.walkTo(MIDNIGHT);
+                exporter.finish();
+            }
+            rows("INSERT INTO readers VALUES ('harbour', 'Harbour', false), ('analyst', NULL, false)");
+            rows("SELECT tablename FROM pg_tables WHERE schemaname = current_schema()")
+                    .forEach(table -> rows("ANALYZE " + table));
+            List<String> probes = rowsFor(role, """
+                    SELECT format('SELECT FROM %I WHERE %I < %L', table_name, column_name,
+                                  CASE data_type WHEN 'text' THEN 'm' ELSE '5000' END)
+                    FROM information_schema.columns
+                    WHERE table_schema = current_schema() AND data_type IN ('text', 'bigint') ORDER BY 1""");
+            assertThat(probes).anyMatch(probe -> probe.contains("catalogue WHERE title"));
+            plans.add(probes.stream()
+                    .flatMap(probe -> rowsFor(role, "EXPLAIN (ANALYZE, TIMING OFF, SUMMARY OFF) " + probe).stream())
+                    .toList());
+            assertThat(rowsFor(role, "SELECT tablename FROM pg_stats WHERE schemaname = current_schema()"))
+                    .isEmpty();
+        }
+        assertThat(plans.getFirst()).containsExactlyElementsOf(plans.getLast());
+    }
+
+    @Test
+    void neitherAnotherRolesNameNorAPreparedPlanGivesMoreOrLessThanARoleMaySee() throws IOException {
+        source.records = List.of(new Entry("t1", "Own", "Harbour", "1999"), new Entry("t2", "Not", "Rival", "1999"));
+        try (Exporter exporter = new Exporter(MIDNIGHT - 1, "Harbour", "Rival");
+                Database harbour = new Database(server.url(schema).replace("user=hushcount", "user=harbour"))) {
+            exporter.walkTo(MIDNIGHT);
+            exporter.finish();
+            rows("INSERT INTO readers VALUES ('harbour', 'Harbour', false), ('planner', NULL, true)");
+            assertThat(rowsFor("harbour", """
+                    SELECT role FROM unnest('{harbour,planner,hushcount}'::name[]) role
+                    WHERE EXISTS (SELECT FROM hushcount_latest(role, NULL))
+                        OR EXISTS (SELECT FROM hushcount_label_day(role, 'Rival', '2026-03-05Z'))""")).containsExactly("harbour");
+
+            String tracks = "SELECT track FROM daily UNION ALL SELECT track FROM catalogue ORDER BY 1";
+            harbour.script("PREPARE while_bound AS " + tracks + "; EXECUTE while_bound");
+            rows("UPDATE readers SET label = NULL");
+            assertThat(harbour.query(row -> row.getString(1), "EXECUTE while_bound"))
+                    .containsExactly("t1", "t1", "t1", "t2", "t2");
+            harbour.script("PREPARE while_unbound AS " + tracks + "; EXECUTE while_unbound");
+            rows("UPDATE readers SET label = 'Rival'");
+            assertThat(harbour.query(row -> row.getString(1), "EXECUTE while_unbound"))
+                    .containsExactly("t2", "t2");
+        }
+    }
+
+    @Test
+    void anEmbargoFollowsTheClustersMinuteBothWays() {
+        source.records = List.of(new Entry("t1", "New", "Harbour", "2026-03-06"));
+        try (Exporter exporter = new Exporter(MIDNIGHT)) {
+            rows("INSERT INTO readers VALUES ('analyst', NULL, false)");
+            for (int minute : List.of(MIDNIGHT - 1, MIDNIGHT, MIDNIGHT - 1)) {
+                source.latest = minute;
+                exporter.finish();
+                assertThat(rowsFor("analyst", "SELECT title FROM catalogue")).hasSize(minute == MIDNIGHT ? 1 : 0);
+            }
+        }
     }
 
     @Test
@@ -380,10 +458,10 @@ class TablesTest {
 
     @Test
     void anyFieldMakesAColumnAndASchemaKeepsItsKey() {
-        Layout odd = new Layout(List.of("track", "day", "a \"b\"; {{key}} ?", "part_late"), "track", Map.of());
+        Layout odd = new Layout(List.of("track", "day", "a \"b\"; {{key}} ? $$ $q$", "part_late"), "track", Map.of());
         new Exporter(odd, MIDNIGHT, List.of(), "Harbour").close();
 
-        assertThat(rows("SELECT key_day, \"a \"\"b\"\"; {{key}} ?\", key_part_late FROM label_daily"))
+        assertThat(rows("SELECT key_day, \"a \"\"b\"\"; {{key}} ? $$ $q$\", key_part_late FROM label_daily"))
                 .isEmpty();
         try (Database database = new Database(server.url(schema))) {
             assertThatThrownBy(() -> new Tables(database, BY_REGION, source, List.of()))
