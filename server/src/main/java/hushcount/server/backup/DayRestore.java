@@ -5,7 +5,6 @@ import static hushcount.server.admin.DayBackups.SHARDS_FIRST;
 import static hushcount.server.backup.SealedBackups.await;
 
 import hushcount.formats.Minutes;
-import hushcount.server.admin.DayBackups;
 import hushcount.server.admin.Refusal;
 import hushcount.server.control.link.ControllerLink;
 import hushcount.server.control.orders.ClosedDay;
@@ -42,23 +41,8 @@ record DayRestore(ControllerLink controller, Backups archives, StoreRestore stor
         return Optional.empty();
     }
 
-    /** Stages the day, and closes it if its shards are in. */
-    void importPlan(String operator, ClosedDay counted, String inputDigest) {
-        if (!inputDigest.matches("\\p{XDigit}{16}")) {
-            throw new Refusal(400, DayBackups.IMPORT_HEADER + " must be 16 hex digits.");
-        }
-        ClosedDay day = new ClosedDay(counted.day().importedFrom(inputDigest));
-        long staged = await(controller.restore(new Protocol.Restoration(operator, day, false, 0L)))
-                .required("staged")
-                .asLong();
-        if (staged != 0) {
-            if (!shardsAreIn(day.day())) {
-                throw new Refusal(SHARDS_FIRST, "Not every counter shard of the day is in. Run the import again.");
-            }
-            await(controller.restore(new Protocol.Restoration(operator, day, true, staged)));
-        }
-        // This node must serve the day from its answer on.
-        var _ = view();
+    DayImport importer(DayImport.Marks marks) {
+        return new DayImport(this::view, order -> await(controller.restore(order)), this::shardsAreIn, marks);
     }
 
     /** The store may be gone, so the nodes keep the day until it has been read back from there. */

@@ -71,6 +71,7 @@ public final class SealedBackups implements DayBackups {
     private final BackupCipher cipher;
     private final StoreRestore store;
     private final DayRestore days;
+    private final DayImport imports;
     private final BackedUpBookmarks bookmarks;
 
     public SealedBackups(
@@ -81,7 +82,8 @@ public final class SealedBackups implements DayBackups {
             ControllerLink controller,
             CounterService counter,
             CatalogueStore catalogue,
-            BackedUpBookmarks bookmarks) {
+            BackedUpBookmarks bookmarks,
+            DayImport.Marks importMarks) {
         this.bookmarks = bookmarks;
         catalogues = new CatalogueBackups(catalogue);
         this.genesis = genesis;
@@ -89,6 +91,7 @@ public final class SealedBackups implements DayBackups {
         archives = counter.backups();
         store = new StoreRestore(env, peers, controller, counter.remoteDays());
         days = new DayRestore(controller, archives, store);
+        imports = days.importer(importMarks);
         byte[] secret = ByteBuffer.allocate(2 * Long.BYTES)
                 .putLong(genesis.countKey().k0())
                 .putLong(genesis.countKey().k1())
@@ -203,7 +206,7 @@ public final class SealedBackups implements DayBackups {
                 ClosedDay backup = openJson(upload, in, PlanFile.class).unpackInto(catalogues.store());
                 String operator = upload.caller().name();
                 if (upload.importedInput() != null) {
-                    days.importPlan(operator, backup, upload.importedInput());
+                    imports.take(operator, backup, upload.importedInput());
                 } else if (upload.shardsInStore()) {
                     leftOut = days.planInStore(operator, backup, upload.dayNamed());
                 } else {

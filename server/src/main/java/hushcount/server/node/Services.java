@@ -5,6 +5,7 @@ import hushcount.server.admin.NodeRelease;
 import hushcount.server.admin.NodeReport;
 import hushcount.server.backup.SealedBackups;
 import hushcount.server.backup.continuous.ContinuousBackup;
+import hushcount.server.backup.continuous.ImportMarks;
 import hushcount.server.backup.continuous.ReleaseMarks;
 import hushcount.server.bucket.Bucket;
 import hushcount.server.catalogue.SharedFiles;
@@ -190,7 +191,7 @@ public final class Services implements AutoCloseable {
                     () -> ledger.isLoading() || counter.isLoading());
             catalogue = new SharedCatalogue(files, link, disk);
             soundness = new Soundness(env, peers, link, () -> report(List.of()));
-            backups = new SealedBackups(env, anyCell, genesis, authority, link, counter, catalogue, ingest.bookmarks());
+            backups = new SealedBackups(env, anyCell, genesis, authority, link, counter, catalogue, ingest.bookmarks(), new ImportMarks(genesis, buckets));
             ContinuousBackup continuous = running.keep(new ContinuousBackup(
                     env,
                     genesis,

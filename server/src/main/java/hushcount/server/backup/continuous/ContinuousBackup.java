@@ -189,7 +189,7 @@ public final class ContinuousBackup implements StoreNews, AutoCloseable {
             return false;
         }
         Bucket bucket = buckets.open(former);
-        if (claim.isHeldBy(view, bucket)) {
+        if (FolderClaim.isHeldBy(view, bucket)) {
             controllerFiles.leaveIn(bucket, view);
         }
         return true;

@@ -74,7 +74,7 @@ final class FolderClaim {
     }
 
     /** Claims nothing. */
-    boolean isHeldBy(View view, Bucket bucket) throws IOException {
+    static boolean isHeldBy(View view, Bucket bucket) throws IOException {
         return isOwn(newestClaim(bucket), view);
     }
 
