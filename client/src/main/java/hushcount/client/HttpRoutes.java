@@ -3,6 +3,7 @@ package hushcount.client;
 import hushcount.env.Environment;
 import hushcount.rpc.RpcException;
 import hushcount.rpc.RpcException.Kind;
+import hushcount.wire.Greeting;
 import hushcount.wire.NodeUrls;
 import hushcount.wire.RouteTable;
 import java.io.IOException;
@@ -25,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 /** Fetches the route from a node's HTTP address, and puts what went wrong in plain words. */
 final class HttpRoutes {
     private static final int MAX_ROUTE_BYTES = 16 << 20;
+
+    /** @param run see {@link Greeting} */
+    record Served(RouteTable route, @Nullable String run) {}
 
     private final HttpClient http;
     private final String token;
@@ -51,10 +55,11 @@ final class HttpRoutes {
     }
 
     /** Fails with an {@link RpcException}. */
-    CompletableFuture<RouteTable> fetch(URI url, Duration timeout) {
+    CompletableFuture<Served> fetch(URI url, Duration timeout) {
         HttpRequest request = HttpRequest.newBuilder(NodeUrls.at(url, RouteTable.HTTP_PATH))
                 .header("Authorization", "Bearer " + token)
                 .header("Accept", RouteTable.WITH_CELLS + ", */*")
+                .header(Greeting.DIALLED_HEADER, url.getHost() + ":" + url.getPort())
                 .build();
         var response = http.sendAsync(request, BodyHandlers.ofInputStream());
         return response.thenApplyAsync(HttpRoutes::decode, Environment.SYSTEM::spawn)
@@ -67,9 +72,9 @@ final class HttpRoutes {
                 });
     }
 
-    private static RouteTable decode(HttpResponse<InputStream> response) {
+    private static Served decode(HttpResponse<InputStream> response) {
         return switch (response.statusCode()) {
-            case 200 -> RouteTable.decode(read(response));
+            case 200 -> new Served(RouteTable.decode(read(response)), response.headers().firstValue(Greeting.RUN_HEADER).orElse(null));
             case 401 -> throw new RpcException(Kind.UNAUTHORIZED, "the token is not valid");
             case 403 -> throw new RpcException(Kind.UNAUTHORIZED, "the token does not have the ingest role");
             case 503 -> throw new RpcException(Kind.REMOTE, "the node is not ready");

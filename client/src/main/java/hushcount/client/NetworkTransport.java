@@ -4,6 +4,7 @@ import hushcount.rpc.RpcConnection;
 import hushcount.rpc.RpcException;
 import hushcount.wire.ByteWriter;
 import hushcount.wire.Envelope;
+import hushcount.wire.Greeting;
 import hushcount.wire.Ingest;
 import hushcount.wire.Payload;
 import hushcount.wire.RouteTable;
@@ -37,9 +38,9 @@ final class NetworkTransport implements Transport, AutoCloseable {
 
     private final List<URI> urls;
     private final @Nullable SSLContext tls;
-    private final String token;
     private final HttpRoutes http;
     private final Map<Node, RpcConnection> connections = new HashMap<>();
+    private Greeting greeting;
     private List<Node> nodes = List.of();
     private @Nullable RouteTable followed;
     private int turn = ThreadLocalRandom.current().nextInt(1 << 20);
@@ -48,7 +49,7 @@ final class NetworkTransport implements Transport, AutoCloseable {
     NetworkTransport(List<URI> urls, @Nullable SSLContext tls, String token) {
         this.urls = urls;
         this.tls = tls;
-        this.token = token;
+        greeting = new Greeting(token, null);
         http = new HttpRoutes(tls, token);
     }
 
@@ -58,7 +59,7 @@ final class NetworkTransport implements Transport, AutoCloseable {
         if (asked.size() > MOST_FIRST_URLS) {
             Collections.shuffle(asked);
         }
-        CompletableFuture<RouteTable> first = new CompletableFuture<>();
+        CompletableFuture<HttpRoutes.Served> first = new CompletableFuture<>();
         List<CompletableFuture<Boolean>> tries = asked.stream()
                 .limit(MOST_FIRST_URLS)
                 .map(url -> http.fetch(url, FIRST_ROUTE_TIMEOUT).thenApply(first::complete))
@@ -69,7 +70,7 @@ final class NetworkTransport implements Transport, AutoCloseable {
                     return null;
                 });
         try {
-            RouteTable route = first.get();
+            RouteTable route = adoptRunOf(first.get());
             follow(route);
             return route;
         } catch (ExecutionException e) {
@@ -99,7 +100,7 @@ final class NetworkTransport implements Transport, AutoCloseable {
         List<Node> asked = known.cells().isEmpty() || connections.isEmpty() ? nodes : List.copyOf(connections.keySet());
         int round = ++turn / FETCHES_PER_URL_FETCH;
         return turn % FETCHES_PER_URL_FETCH == 0
-                ? http.fetch(urls.get(round % urls.size()), ROUTE_TIMEOUT)
+                ? http.fetch(urls.get(round % urls.size()), ROUTE_TIMEOUT).thenApply(this::adoptRunOf)
                 : connection(asked.get((turn - round) % asked.size()))
                         .call(
                                 Ingest.ROUTE_METHOD,
@@ -108,9 +109,21 @@ final class NetworkTransport implements Transport, AutoCloseable {
                         .thenApply(other -> other.length == 0 ? known : RouteTable.decode(other));
     }
 
+    /** A connection greets with the same words each time that it dials, so a new run takes new ones. */
+    private synchronized RouteTable adoptRunOf(HttpRoutes.Served served) {
+        Greeting next = greeting.afterRouteOf(served.run());
+        if (!next.equals(greeting)) {
+            greeting = next;
+            List<RpcConnection> outdated = List.copyOf(connections.values());
+            connections.clear();
+            outdated.forEach(RpcConnection::close);
+        }
+        return served.route();
+    }
+
     private synchronized RpcConnection connection(Node node) {
         RpcConnection connection =
-                connections.computeIfAbsent(node, absent -> new RpcConnection(absent.address(), tls, token));
+                connections.computeIfAbsent(node, absent -> new RpcConnection(absent.address(), tls, greeting.text()));
         if (closed) {
             connection.close();
         }

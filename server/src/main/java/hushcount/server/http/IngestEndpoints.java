@@ -10,6 +10,7 @@ import hushcount.server.ingest.AcceptedTimes;
 import hushcount.server.ingest.Bookmarks;
 import hushcount.server.ingest.IngestService;
 import hushcount.server.ingest.PlannedFields;
+import hushcount.wire.Greeting;
 import hushcount.wire.RouteTable;
 import java.io.IOException;
 import java.time.Duration;
@@ -57,14 +58,14 @@ final class IngestEndpoints {
                         PlannedFields.HTTP_PATH,
                         RequestClass.INGEST,
                         exchange -> exchange.reply().json(ingest.plannedFields())),
-                Route.get(
-                        RouteTable.HTTP_PATH,
-                        RequestClass.INGEST,
-                        exchange -> exchange.reply()
-                                .whole(
-                                        200,
-                                        "application/octet-stream",
-                                        ingest.encodedRoute(exchange.accepts(RouteTable.WITH_CELLS)))));
+                Route.get(RouteTable.HTTP_PATH, RequestClass.INGEST, this::route));
+    }
+
+    private void route(Exchange exchange) {
+        OtherNodes.runOfRoute(ingest.view(), exchange.request().getHeaders().get(OtherNodes.DIALLED))
+                .ifPresent(run -> exchange.reply().header(Greeting.RUN_HEADER, run));
+        exchange.reply()
+                .whole(200, "application/octet-stream", ingest.encodedRoute(exchange.accepts(RouteTable.WITH_CELLS)));
     }
 
     private void readBookmarks(Exchange exchange) {

@@ -3,7 +3,9 @@ package hushcount.server.http;
 import hushcount.server.admin.Refusal;
 import hushcount.server.identity.NodeAddress;
 import hushcount.server.identity.Role;
+import hushcount.server.view.Roster;
 import hushcount.server.view.View;
+import hushcount.wire.Greeting;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -13,8 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Tells a caller whom else it can ask, so that it outlives the node that it was pointed at. */
 public final class OtherNodes {
-    /** A request's header: the {@code HOST:PORT} that the caller dialled. */
-    public static final String DIALLED = "Hushcount-Dialled";
+    public static final String DIALLED = Greeting.DIALLED_HEADER;
 
     /** The answer's header: a few nodes' {@code HOST:PORT}, apart by commas. */
     public static final String NODES = "Hushcount-Nodes";
@@ -36,8 +37,7 @@ public final class OtherNodes {
      * @param expectedRun the request's {@link #RUN}
      */
     static Map<String, String> headersFor(View view, String dialled, @Nullable String expectedRun, Role caller) {
-        // A rehearsal stays halted until it gets ledgers of its own, which begin at another minute than the live ones.
-        String run = Integer.toString(view.topology().origin().firstMinute());
+        String run = view.run();
         if (expectedRun != null && !expectedRun.equals(run)) {
             throw new Refusal(
                     503, "Another run of this cluster has named this node. Ask the address that you were given.");
@@ -48,6 +48,14 @@ public final class OtherNodes {
                 .filter(_ -> isDirect || !view.progress().halted())
                 .map(named -> isDirect ? Map.of(NODES, named) : Map.of(NODES, named, RUN, run))
                 .orElse(Map.of());
+    }
+
+    /** The run that goes with the Java client's route, as {@link Greeting} has it. Nodes of 5.0.0 would take it for a bad token. */
+    static Optional<String> runOfRoute(View view, @Nullable String dialled) {
+        Roster roster = view.topology().roster();
+        return dialled == null || isANode(roster.nodes(), dialled) || roster.level().admitsRelease5()
+                ? Optional.empty()
+                : Optional.of(view.progress().halted() ? Greeting.HALTED : view.run());
     }
 
     private static boolean isANode(List<NodeAddress> nodes, String dialled) {

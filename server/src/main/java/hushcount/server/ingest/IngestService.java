@@ -23,6 +23,7 @@ import hushcount.server.view.RealTime;
 import hushcount.server.view.View;
 import hushcount.wire.ByteReader;
 import hushcount.wire.Envelope;
+import hushcount.wire.Greeting;
 import hushcount.wire.Ingest;
 import hushcount.wire.Payload;
 import hushcount.wire.RouteTable;
@@ -122,7 +123,7 @@ public final class IngestService implements AutoCloseable {
                 day -> totals.of(Json.read(day, Integer.class)).thenApply(Json::write));
     }
 
-    private View view() {
+    public View view() {
         View view = views.current();
         if (view == null) {
             throw new Refusal(503, "This node has not reached the cluster yet.");
@@ -130,7 +131,7 @@ public final class IngestService implements AutoCloseable {
         return view;
     }
 
-    public Optional<Token> producer(String secret) {
+    public Optional<Token> producer(String greetingText) {
         if (!views.knowsTokens()) {
             throw new Refusal(503, "This node is cut off from the controller, so it cannot check the token.");
         }
@@ -138,8 +139,12 @@ public final class IngestService implements AutoCloseable {
         if (view.progress().holds(Progress.Hold.UNCLAIMED)) {
             throw new Refusal(503, Progress.UNCLAIMED_REASON);
         }
+        Greeting greeting = Greeting.parse(greetingText);
+        if (greeting.run() != null && !greeting.run().equals(view.run())) {
+            throw new Refusal(503, "Another run of this cluster has named this node.");
+        }
         return view.topology()
-                .token(secret)
+                .token(greeting.token())
                 .filter(token -> token.role() == Role.INGEST && TokenExpiry.works(token, views.realTime(env)));
     }
 

@@ -100,6 +100,11 @@ public record View(long version, Topology topology, Schedule schedule, Progress 
                 && schedule.unrecordedDays().isEmpty();
     }
 
+    /** It tells a rehearsal from the live cluster. A rehearsal stays halted until it gets ledgers of its own, which begin at another minute. */
+    public String run() {
+        return Integer.toString(topology.origin().firstMinute());
+    }
+
     /** With an unbroken history, the day on which the cluster was created. */
     public int firstLiveDay() {
         return Minutes.day(topology.origin().firstMinute());

@@ -10,7 +10,9 @@ import hushcount.server.control.state.ControllerState;
 import hushcount.server.identity.NodeAddress;
 import hushcount.server.identity.Role;
 import hushcount.server.view.Progress;
+import hushcount.server.view.Level;
 import hushcount.server.view.Roster;
+import hushcount.wire.Greeting;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -45,7 +47,7 @@ class OtherNodesTest {
         List<NodeAddress> nodes = first.nodes().stream()
                 .map(node -> new NodeAddress(node.id(), "host-" + node.id(), 7700, ""))
                 .toList();
-        ControllerState live = made.withNext(new Roster(first.version(), nodes, first.controller()));
+        ControllerState live = made.withNext(new Roster(first.version(), nodes, first.controller()).with(first.level()));
         ControllerState halted = live.with(live.progress().with(Progress.Hold.COPIED));
         ControllerState trial = Calendar.abandon(halted, Minutes.day(PaperCluster.FIRST_MINUTE), nodes);
 
@@ -55,6 +57,12 @@ class OtherNodesTest {
                 .hasMessageContaining("Another run");
         assertThat(OtherNodes.headersFor(live.view(), "host-n1:7700", runOf(live), Role.INGEST))
                 .containsOnlyKeys(OtherNodes.NODES);
+
+        assertThat(OtherNodes.runOfRoute(halted.view(), "proxy:443")).contains(Greeting.HALTED);
+        assertThat(OtherNodes.runOfRoute(trial.view(), "proxy:443")).contains(runOf(trial));
+        assertThat(OtherNodes.runOfRoute(trial.view(), "host-n1:7700")).isEmpty();
+        ControllerState upgrading = live.withNext(live.topology().roster().with(Level.at(5)));
+        assertThat(OtherNodes.runOfRoute(upgrading.view(), "proxy:443")).isEmpty();
     }
 
     private static String runOf(ControllerState state) {

@@ -170,7 +170,9 @@ record Layout(List<String> fields, String item, Map<String, List<String>> scope)
                         .map(field -> "coalesce(i.%1$s = r.%1$s, true)".formatted(Text.identifier(nameOf(field))))
                         .collect(Collectors.joining(" AND "));
             case "conditions" -> list(fields, "", column -> column + " text COLLATE \"C\"");
-            case "as_owner" -> "LANGUAGE sql STABLE SECURITY DEFINER SET search_path FROM CURRENT";
+            // A caller could have the inner plans printed, and compiling one for each call would cost more than running it.
+            case "as_owner" ->
+                "LANGUAGE sql STABLE SECURITY DEFINER SET search_path FROM CURRENT SET debug_print_plan = off SET jit = off";
             // It ends a function's body, so it is too long for any field's name to hold.
             case "quote" -> "$" + "q".repeat(String.join(item, fields).length() + item.length()) + "$";
             case "is_own" -> "c.label = ANY (ARRAY(SELECT label FROM hushcount_rights($1)))";
