@@ -5,6 +5,7 @@ import hushcount.formats.Minutes;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.admin.Refusal;
 import hushcount.server.admin.Trouble;
+import hushcount.server.peer.PeerMethod;
 import hushcount.server.view.LedgerShard;
 import hushcount.server.view.View;
 import hushcount.simulation.machine.Network;
@@ -28,7 +29,9 @@ record LastResort(Course course, boolean abandons, boolean carriesTrouble) {
         /** No two of the shard's nodes can reach each other. Then the two can, but neither can call any other node. */
         SHIFT,
         /** The same, so shortly before the order that the two still count as up, but no longer hear of new views. */
-        SHIFT_AT_THE_ORDER
+        SHIFT_AT_THE_ORDER,
+        /** The two have long been cut off. Just before the order they reach the controller for a moment, but no report gets through. */
+        GLIMPSE
     }
 
     static final List<LastResort> ALL = Stream.of(Course.values())
@@ -79,6 +82,20 @@ record LastResort(Course course, boolean abandons, boolean carriesTrouble) {
             case CUT_OFF -> {
                 separate(world.network, two, rest);
                 operator.racesAgainst(world.network::heal);
+            }
+            case GLIMPSE -> {
+                separate(world.network, two, rest);
+                world.sleep(LONGEST_WAIT);
+                world.network.heal();
+                two.forEach(node -> world.network.dropDials(rest, node));
+                world.network.dropCalls(two, PeerMethod.REPORT);
+                world.network.dropCalls(two, PeerMethod.CELL_REPORT);
+                world.sleep(Duration.ofSeconds(10));
+                separate(world.network, two, rest);
+                CompletableFuture<Void> order = world.fork(() -> operator.insist(() -> false));
+                world.sleep(LONGEST_WAIT);
+                world.network.heal();
+                order.join();
             }
             case SHIFT, SHIFT_AT_THE_ORDER -> {
                 separate(world.network, members, members);

@@ -104,6 +104,11 @@ public record Scenario(
         return small(seed, List.of(5), SETTINGS, "").withOnly(Fault.LAST_RESORT, MIDNIGHT.minusSeconds(240));
     }
 
+    /** The same with two cells. */
+    public static Scenario lastResortInCells(long seed) {
+        return small(seed, List.of(6), SETTINGS, cells(3)).withOnly(Fault.LAST_RESORT, MIDNIGHT.minusSeconds(240));
+    }
+
     /** On the real clock, under a light load. */
     private Scenario withOnly(Fault fault, Instant from) {
         return new Scenario(

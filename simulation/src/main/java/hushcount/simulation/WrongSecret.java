@@ -39,6 +39,11 @@ record WrongSecret(Peers peers, boolean hasCells) implements Peers {
     }
 
     @Override
+    public void registerForNamedMembers(int method, RpcHandler.WithToken handler) {
+        peers.registerForNamedMembers(method, handler);
+    }
+
+    @Override
     public void registerForAnyCertificate(int method, RpcHandler handler) {
         peers.registerForAnyCertificate(method, handler);
     }

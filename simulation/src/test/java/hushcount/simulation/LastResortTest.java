@@ -2,8 +2,10 @@ package hushcount.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.fixtures.KnownBug;
 import hushcount.fixtures.Lengthy;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -21,5 +23,13 @@ class LastResortTest {
                 .as("seed %d, %s", seed, LastResort.of(seed))
                 .isEmpty();
         assertThat(outcome.countedEvents()).isPositive();
+    }
+
+    @Test
+    @KnownBug(ids = "L1074", shownBy = "was acknowledged after its day was abandoned")
+    void norDoesItIfAHeadOfACellHasRenewedALease() {
+        long seed = LastResort.ALL.indexOf(new LastResort(LastResort.Course.GLIMPSE, true, true));
+        assertThat(Simulation.run(Scenario.lastResortInCells(seed), _ -> {}).violations())
+                .isEmpty();
     }
 }

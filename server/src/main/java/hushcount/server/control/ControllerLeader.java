@@ -9,6 +9,7 @@ import hushcount.server.admin.Status;
 import hushcount.server.catalogue.LocalFiles;
 import hushcount.server.control.orders.Administration;
 import hushcount.server.control.orders.Fencing;
+import hushcount.server.control.orders.LeaseBook;
 import hushcount.server.control.orders.Maintenance;
 import hushcount.server.control.orders.OrderEnvelope;
 import hushcount.server.control.orders.Protocol.Outcome;
@@ -78,6 +79,7 @@ final class ControllerLeader {
             Replica replica,
             ControllerMachine machine,
             ViewBoard board,
+            LeaseBook leases,
             ClusterClock clock,
             SurvivorCheck survivorCheck,
             CounterReader counters,
@@ -156,6 +158,7 @@ final class ControllerLeader {
         for (Heartbeat heartbeat : heartbeats) {
             log.commit(Fencing.lift(state(), heartbeat).filter(_ -> hasHeardAllThatRun()));
         }
+        log.commit(Fencing.lift(state(), office.leases()).filter(_ -> hasHeardAllThatRun()));
         OptionalLong now = now();
         log.commit(expiry.observe(state(), lagMillis(now), steadyMillis()));
         sendMark();
@@ -317,7 +320,7 @@ final class ControllerLeader {
                 now,
                 overdue(),
                 (shard, survivor) -> office.survivorCheck().examine(state(), nodeReports, shard, survivor));
-        Ruling ruling = new Fencing(office.peers(), state(), nodeReports).guard(() -> judge.apply(admin));
+        Ruling ruling = new Fencing(office.peers(), state(), nodeReports, office.leases()).guard(() -> judge.apply(admin));
         if (ruling.next().version() == state().version()) {
             return ruling.outcome();
         }

@@ -12,6 +12,7 @@ import hushcount.server.control.link.RosterKeeper;
 import hushcount.server.control.link.RosterOffers;
 import hushcount.server.control.orders.Administration;
 import hushcount.server.control.orders.Auditing;
+import hushcount.server.control.orders.LeaseBook;
 import hushcount.server.control.orders.OrderEnvelope;
 import hushcount.server.control.orders.Protocol;
 import hushcount.server.control.orders.Protocol.Order;
@@ -91,6 +92,7 @@ public final class ControllerService implements AutoCloseable {
     private volatile Preparation beforeJoining = _ -> {};
     private final ControllerMachine machine = new ControllerMachine(this::eraseExpiredSecrets);
     private final ViewBoard board = new ViewBoard();
+    private final LeaseBook leases;
     private final HeartbeatInbox heartbeats = new HeartbeatInbox();
     private final BlockingQueue<Question> questions = new ArrayBlockingQueue<>(MOST_WAITING_QUESTIONS);
     private final CopiedFolders copies;
@@ -140,6 +142,7 @@ public final class ControllerService implements AutoCloseable {
                 () -> Optional.ofNullable(machine.state())
                         .map(ControllerState::progress)
                         .orElse(null));
+        leases = new LeaseBook(env);
         copies = new CopiedFolders(peers, raft);
         offers = new RosterOffers(env, rosters, founding.genesis());
         forgotten = new ForgottenNodes(env, peers);
@@ -149,7 +152,7 @@ public final class ControllerService implements AutoCloseable {
         this.worker = new Worker(env, "controller", Urgency.RELEASE, this::step);
         peers.register(PeerMethod.REPORT, this::hear);
         peers.register(PeerMethod.WATCH_VIEW, this::watch);
-        peers.register(PeerMethod.FRESH_VIEW, this::freshView);
+        peers.registerForNamedMembers(PeerMethod.FRESH_VIEW, this::freshView);
         peers.register(PeerMethod.VOUCH, this::vouch);
         peers.register(
                 PeerMethod.CLAIM_SALT,
@@ -230,14 +233,15 @@ public final class ControllerService implements AutoCloseable {
                 env.within(rosters.heartbeat(), board.reach(known + 1), null).thenCompose(_ -> patchFrom(known)));
     }
 
-    private CompletableFuture<byte[]> freshView(byte[] request) {
+    private CompletableFuture<byte[]> freshView(String caller, byte[] request) {
         long known = Json.read(request, Long.class);
         return asCheckedLeader(leader -> env.within(
                         FOR_FRESH_VIEW, leader.readBarrier().thenCompose(_ -> {
                             ControllerState state = machine.state();
+                            long least = Math.max(leases.renew(caller), state == null ? 1 : state.version());
                             // A node that is ahead must wait until its heartbeat has halted the cluster.
                             return env.within(
-                                    FOR_FRESH_VIEW, board.reach(Math.max(known, state == null ? 1 : state.version())));
+                                    FOR_FRESH_VIEW, board.reach(Math.max(known, least)));
                         }))
                 .thenCompose(_ -> patchFrom(known)));
     }
@@ -488,6 +492,7 @@ public final class ControllerService implements AutoCloseable {
                             local,
                             machine,
                             board,
+                            leases,
                             clock,
                             survivorCheck,
                             counters,

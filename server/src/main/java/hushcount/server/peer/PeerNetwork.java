@@ -139,12 +139,17 @@ public final class PeerNetwork implements Peers, AddressBook, PeerRules, AutoClo
 
     @Override
     public void register(int method, RpcHandler handler) {
+        registerForNamedMembers(method, (_, request) -> handler.handle(request));
+    }
+
+    @Override
+    public void registerForNamedMembers(int method, RpcHandler.WithToken handler) {
         server.registerWithToken(
                 method,
                 (caller, request) -> members.contains(caller)
-                        ? handler.handle(request)
+                        ? handler.handle(caller, request)
                         : CompletableFuture.failedFuture(new IOException(caller + " is not a node of the cluster")));
-        handlers.put(method, handler);
+        handlers.put(method, request -> handler.handle(self, request));
     }
 
     @Override

@@ -43,6 +43,11 @@ public interface Peers {
     /** Serves the cluster's present nodes. The handler must not block. */
     void register(int method, RpcHandler handler);
 
+    /** The same for a handler that is given the caller's id, which is empty if it cannot be told. */
+    default void registerForNamedMembers(int method, RpcHandler.WithToken handler) {
+        register(method, request -> handler.handle("", request));
+    }
+
     /** Also serves a node that was removed or is not added yet, so the method must not rely on the caller, and must tell no secret. */
     default void registerForAnyCertificate(int method, RpcHandler handler) {
         register(method, handler);

@@ -12,6 +12,7 @@ import hushcount.formats.Json;
 import hushcount.formats.Minutes;
 import hushcount.rpc.RpcHandler;
 import hushcount.server.admin.AdminRequest;
+import hushcount.server.control.orders.LeaseBook;
 import hushcount.server.control.link.WitnessQuorum;
 import hushcount.server.control.release.Agreement;
 import hushcount.server.control.reports.Heartbeat;
@@ -477,6 +478,7 @@ class ControllerLeaderTest implements Peers {
                         replica,
                         replica.machine,
                         board,
+                        new LeaseBook(env),
                         new TestClock(
                                 PaperCluster.START.toEpochMilli(),
                                 () -> replica.machine.state().progress()),

@@ -39,7 +39,7 @@ public final class Endpoint implements Peers {
     private final SimulatedProcess process;
     private final int number;
     private final Executor thread;
-    private final Map<Integer, RpcHandler> handlers = new HashMap<>();
+    private final Map<Integer, RpcHandler.WithToken> handlers = new HashMap<>();
     private final Set<Integer> openToAnyone = new HashSet<>();
     private final Set<Call> serving = new LinkedHashSet<>();
 
@@ -129,6 +129,11 @@ public final class Endpoint implements Peers {
 
     @Override
     public void register(int method, RpcHandler handler) {
+        registerForNamedMembers(method, (_, request) -> handler.handle(request));
+    }
+
+    @Override
+    public void registerForNamedMembers(int method, RpcHandler.WithToken handler) {
         handlers.put(method, handler);
     }
 
@@ -145,7 +150,7 @@ public final class Endpoint implements Peers {
         if (state != State.OPEN || server == null || !(isKnown.test(node) || server.equals(this))) {
             call.failAfter(
                     process.machine().costs.message(), RpcException.Kind.UNREACHABLE, node + " is not a known node");
-        } else if (network.losesCall(self(), node)) {
+        } else if (network.losesCall(self(), node, method)) {
             call.failAfter(SILENCE_NANOS, RpcException.Kind.UNREACHABLE, node + " does not answer");
         } else {
             byte[] copy = request.clone();
@@ -193,14 +198,14 @@ public final class Endpoint implements Peers {
     }
 
     private CompletableFuture<byte[]> handle(Endpoint caller, int method, byte[] request) {
-        RpcHandler handler = handlers.get(method);
+        RpcHandler.WithToken handler = handlers.get(method);
         if (handler == null
                 || !(isMember.test(caller.self()) || openToAnyone.contains(method) || caller.equals(this))) {
             return CompletableFuture.failedFuture(
                     new IOException("method " + method + " is not served to " + caller.self()));
         }
         try {
-            return handler.handle(request);
+            return handler.handle(caller.self(), request);
         } catch (RuntimeException e) {
             return CompletableFuture.failedFuture(e);
         }

@@ -19,10 +19,13 @@ public final class Network {
 
     private record Link(String from, String to) {}
 
+    private record Calls(String from, int method) {}
+
     private final Scheduler scheduler;
     private final Map<String, Endpoint> listening = new LinkedHashMap<>();
     private final Set<Link> cut = new HashSet<>();
     private final Set<Link> undialled = new HashSet<>();
+    private final Set<Calls> lostCalls = new HashSet<>();
     private final Map<String, Long> longestDelayNanos = new HashMap<>();
     private double lossChance;
     private int endpoints;
@@ -54,6 +57,11 @@ public final class Network {
         from.stream().filter(caller -> !caller.equals(to)).forEach(caller -> undialled.add(new Link(caller, to)));
     }
 
+    /** Loses these machines' calls of one method, as a link may that works only now and then. */
+    public void dropCalls(Collection<String> from, int method) {
+        from.forEach(caller -> lostCalls.add(new Calls(caller, method)));
+    }
+
     /** Holds up each message to or from the machine by a random time. */
     public void delay(String machine, Duration longest) {
         longestDelayNanos.put(machine, longest.toNanos());
@@ -67,6 +75,7 @@ public final class Network {
     public void heal() {
         cut.clear();
         undialled.clear();
+        lostCalls.clear();
         longestDelayNanos.clear();
         lossChance = 0;
     }
@@ -76,8 +85,9 @@ public final class Network {
         return listening.get(machine);
     }
 
-    boolean losesCall(String from, String to) {
-        return loses(from, to) || (!undialled.isEmpty() && undialled.contains(new Link(from, to)));
+    boolean losesCall(String from, String to, int method) {
+        return loses(from, to) || (!undialled.isEmpty() && undialled.contains(new Link(from, to)))
+ || (!lostCalls.isEmpty() && lostCalls.contains(new Calls(from, method)));
     }
 
     boolean loses(String from, String to) {

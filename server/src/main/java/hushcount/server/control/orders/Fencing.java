@@ -10,9 +10,11 @@ import hushcount.server.peer.Peers;
 import hushcount.server.view.LedgerShard;
 import hushcount.server.view.Progress;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -21,9 +23,10 @@ import java.util.function.Supplier;
  * Stops the nodes of a ledger from acknowledging events before an order writes it off. A node that has just reported holds a lease,
  * and may be cut off before it hears of the order. So each must first promise to give no verdict until it has followed a newer view.
  * That view either has the order, or rules it out, since an order applies only to the version at which it was decided.
- * The nodes that are silent cannot promise, so {@link WriteOff} waits until their leases are out.
+ * The nodes that are silent cannot promise, so {@link WriteOff} waits until their leases are out, and the {@link LeaseBook}
+ * keeps them from renewing one with the view that the order replaces.
  */
-public record Fencing(Peers peers, ControllerState state, NodeReports nodeReports) {
+public record Fencing(Peers peers, ControllerState state, NodeReports nodeReports, LeaseBook leases) {
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
     /** Blocks. A ruling that writes ledgers off is made again behind the fence, when their copies can take no more events. */
@@ -51,6 +54,11 @@ public record Fencing(Peers peers, ControllerState state, NodeReports nodeReport
                 : Optional.empty();
     }
 
+    /** The same for a silent node that was barred, and has come back. */
+    public static Optional<ControllerState> lift(ControllerState state, LeaseBook leases) {
+        return leases.isAwaitedAfter(state.version()) ? Optional.of(state.with(state.progress())) : Optional.empty();
+    }
+
     private List<String> holdersWrittenOffIn(ControllerState next) {
         // The ledgers of a cluster that has not begun have never taken an event.
         if (next.topology().version() == state.topology().version()
@@ -68,11 +76,15 @@ public record Fencing(Peers peers, ControllerState state, NodeReports nodeReport
                 .toList();
     }
 
-    /** Returns the nodes that are up and have not promised. A silent one is told too, in case it has just come back. */
+    /** Returns the nodes that may hold a lease and have not promised. A silent one is told too, in case it has just come back. */
     private List<String> fence(List<String> nodes) {
         byte[] version = Json.write(state.version());
         Map<String, CompletableFuture<Boolean>> promises = new TreeMap<>();
+        Set<String> leased = new HashSet<>();
         for (String node : nodes) {
+            if (nodeReports.up(node) || leases.bar(node, state.version())) {
+                leased.add(node);
+            }
             if (state.topology().roster().node(node).isPresent()) {
                 promises.put(
                         node,
@@ -82,7 +94,7 @@ public record Fencing(Peers peers, ControllerState state, NodeReports nodeReport
         }
         return promises.entrySet().stream()
                 .filter(promise ->
-                        nodeReports.up(promise.getKey()) && !promise.getValue().join())
+                        leased.contains(promise.getKey()) && !promise.getValue().join())
                 .map(Map.Entry::getKey)
                 .toList();
     }

@@ -40,7 +40,7 @@ public final class Silence {
     private static final Duration RESTART = Duration.ofSeconds(20);
 
     /** A node may have renewed its lease until its next heartbeat was due, and clocks differ in pace. */
-    private static final Duration LEASE_OUT_AFTER = ClusterView.LEASE.plusSeconds(5);
+    public static final Duration LEASE_OUT_AFTER = ClusterView.LEASE.plusSeconds(5);
 
     private static final int MISSED_HEARTBEATS = 3;
     private static final int FEWEST_IN_ZONE_OUTAGE = 2;

@@ -2,6 +2,7 @@ package hushcount.server.control.orders;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.env.Clock;
 import hushcount.formats.Json;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.control.PaperCluster;
@@ -9,6 +10,7 @@ import hushcount.server.control.reports.Heartbeat;
 import hushcount.server.control.state.ControllerState;
 import hushcount.server.peer.PeerMethod;
 import hushcount.server.store.MemoryNetwork;
+import hushcount.server.view.ClusterView;
 import hushcount.server.view.LedgerShard;
 import hushcount.server.view.Level;
 import java.io.IOException;
@@ -29,6 +31,19 @@ class FencingTest {
     private final MemoryNetwork network = new MemoryNetwork();
     private final Map<String, Long> fenced = new ConcurrentHashMap<>();
     private final Set<String> outOfReach = ConcurrentHashMap.newKeySet();
+
+    private long nowNanos;
+    private final LeaseBook leases = new LeaseBook(new Clock() {
+        @Override
+        public long nanoTime() {
+            return nowNanos;
+        }
+
+        @Override
+        public long currentTimeMillis() {
+            return 0;
+        }
+    });
 
     FencingTest() {
         cluster.state
@@ -70,6 +85,27 @@ class FencingTest {
     }
 
     @Test
+    void aSilentNodeThatHasRenewedItsLeaseHoldsTheOrderUpAndCannotRenewItWithTheOldView() {
+        String silent = members.getFirst();
+        outOfReach.add(silent);
+        cluster.down.add(silent);
+        cluster.waitUntilGone();
+        long version = cluster.state.version();
+        assertThat(leases.renew(silent)).isLessThanOrEqualTo(version);
+        nowNanos += ClusterView.LEASE.toNanos();
+        assertThat(rule(declareLost).outcome().status()).isEqualTo(503);
+
+        nowNanos += ClusterView.LEASE.toNanos();
+        assertThat(rule(declareLost).outcome().status()).isEqualTo(200);
+        assertThat(Fencing.lift(cluster.state, leases)).isEmpty();
+        assertThat(leases.renew(silent)).as("before the order's commit").isEqualTo(version + 1);
+
+        ControllerState lifted = Fencing.lift(cluster.state, leases).orElseThrow();
+        assertThat(lifted.version()).isGreaterThan(version);
+        assertThat(Fencing.lift(lifted, leases)).isEmpty();
+    }
+
+    @Test
     void nothingIsSentThatRelease5CannotRead() {
         cluster.state = cluster.state.withNext(cluster.state.topology().roster().with(Level.at(5)));
         assertThat(rule(declareLost).outcome().status()).isEqualTo(200);
@@ -88,7 +124,7 @@ class FencingTest {
     private Ruling rule(AdminRequest order) {
         Administration admin =
                 new Administration(cluster.state, cluster.nodeReports, 0, true, (_, _) -> Optional.empty());
-        return new Fencing(network.join("leader"), cluster.state, cluster.nodeReports)
+        return new Fencing(network.join("leader"), cluster.state, cluster.nodeReports, leases)
                 .guard(() -> Ruling.of(admin, _ -> admin.decide(order)));
     }
 }
