@@ -25,8 +25,7 @@ order, although it held a lease of 30 s. Two such nodes acknowledged events afte
 
 **Costs and limits.** A node that reports but cannot be called holds the order up until it is stopped, and while the command retries, the
 fenced nodes give hardly any verdicts. Below level 6 there is no fence and no carried
-trouble. A node that has been silent for 35 s is sent the fence but not waited for, so in the moment between the decision and its commit
-it could renew its lease and be cut off again.
+trouble. A silent node could still renew its lease, which is [L1073](L1073.md).
 
 **Tests.** `LastResortTest` (seeded simulation), `WritingOffTest`, `FencingTest`. Without the refusals, seeds 0 and 1 fail, and without the
 fence, 14 and 15. The property first passed without the fence: its order came while the nodes' last watch was still answered, and no judge looked

@@ -17,6 +17,6 @@ By reading, a producer that reached a trial through a proxy was told the nodes' 
 A halted cluster now names no nodes through a proxy. Any other adds `Hushcount-Run`, the first minute of its ledgers, which `send` and the Python client repeat to the named nodes. A node of another run gives 503, so the producer returns to its proxy.
 Naming no nodes after any abandonment would have needed no header, but would have cost real clusters' producers their way round a dead proxy for good.
 
-**What is left.** Older clients do not repeat the header, and the Java client always dials the nodes itself. Two runs that abandoned the same day have the same first minute. This was not run with two real clusters.
+**What is left.** Older clients do not repeat the header, and the Java client got its own fix in [O1072](O1072.md). Two runs that abandoned the same day have the same first minute. This was not run with two real clusters.
 
 **Tests.** `OtherNodesTest.theLiveNodesRefuseAProducerThatARehearsalHasNamedThemTo`, `KnownNodesTest.onlyTheNodesThatAProxyNamedAreToldItsRun` and `test_a_rehearsals_events_do_not_go_on_at_the_live_nodes`.
