@@ -1,6 +1,7 @@
 # O1072: a rehearsal's Java producers sent to the live nodes
 
-**Cause.** A route names the nodes' own addresses. Outside the trial's network those are the live cluster's, which has the same keys and tokens. The fix of [O902](O902.md) covered only HTTP producers: `send`, with its Kafka connector, and the Python client.
+**Cause.** A route names the nodes' own addresses. Outside the trial's network those are the live cluster's, which has the same keys and tokens. The fix of [O902](O902.md) covered only requests over HTTP, and so the Python client.
+`send` and its Kafka connector, which the guide recommended for rehearsals, send their events with the Java client, so they had this bug too.
 
 **Fix.** A route that is served through a proxy comes with the run that served it. The client repeats that in its hello (`Greeting`), and the nodes of another run hang up. A halted cluster names a run that no node has.
 
