@@ -74,7 +74,10 @@ final class HttpRoutes {
 
     private static Served decode(HttpResponse<InputStream> response) {
         return switch (response.statusCode()) {
-            case 200 -> new Served(RouteTable.decode(read(response)), response.headers().firstValue(Greeting.RUN_HEADER).orElse(null));
+            case 200 ->
+                new Served(
+                        RouteTable.decode(read(response)),
+                        response.headers().firstValue(Greeting.RUN_HEADER).orElse(null));
             case 401 -> throw new RpcException(Kind.UNAUTHORIZED, "the token is not valid");
             case 403 -> throw new RpcException(Kind.UNAUTHORIZED, "the token does not have the ingest role");
             case 503 -> throw new RpcException(Kind.REMOTE, "the node is not ready");

@@ -28,8 +28,11 @@ class LastResortTest {
     @Test
     @KnownBug(ids = "L1074", shownBy = "was acknowledged after its day was abandoned")
     void norDoesItIfAHeadOfACellHasRenewedALease() {
-        long seed = LastResort.ALL.indexOf(new LastResort(LastResort.Course.GLIMPSE, true, true));
-        assertThat(Simulation.run(Scenario.lastResortInCells(seed), _ -> {}).violations())
-                .isEmpty();
+        long first = LastResort.ALL.indexOf(new LastResort(LastResort.Course.GLIMPSE, true, false));
+        // About half of these seeds show it, and the first one ends the test.
+        for (long seed = first; seed < 16L * LastResort.ALL.size(); seed += LastResort.ALL.size()) {
+            assertThat(Simulation.run(Scenario.lastResortInCells(seed), _ -> {}).violations())
+                    .isEmpty();
+        }
     }
 }

@@ -73,7 +73,8 @@ class RehearsalIT {
 
             // As when a real cluster's halt ends. Had an earlier try counted, this would be a duplicate.
             served = ofHaltedTrial;
-            try (HushcountClient client = builder.deadline(Duration.ofMinutes(2)).connect()) {
+            try (HushcountClient client =
+                    builder.deadline(Duration.ofMinutes(2)).connect()) {
                 served = routeThroughAProxy(drill);
                 assertThat(client.send(event).join().verdict(0)).isEqualTo(Verdict.COUNTED);
             }

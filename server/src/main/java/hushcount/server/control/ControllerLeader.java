@@ -320,7 +320,8 @@ final class ControllerLeader {
                 now,
                 overdue(),
                 (shard, survivor) -> office.survivorCheck().examine(state(), nodeReports, shard, survivor));
-        Ruling ruling = new Fencing(office.peers(), state(), nodeReports, office.leases()).guard(() -> judge.apply(admin));
+        Ruling ruling =
+                new Fencing(office.peers(), state(), nodeReports, office.leases()).guard(() -> judge.apply(admin));
         if (ruling.next().version() == state().version()) {
             return ruling.outcome();
         }

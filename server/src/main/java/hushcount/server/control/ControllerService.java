@@ -240,8 +240,7 @@ public final class ControllerService implements AutoCloseable {
                             ControllerState state = machine.state();
                             long least = Math.max(leases.renew(caller), state == null ? 1 : state.version());
                             // A node that is ahead must wait until its heartbeat has halted the cluster.
-                            return env.within(
-                                    FOR_FRESH_VIEW, board.reach(Math.max(known, least)));
+                            return env.within(FOR_FRESH_VIEW, board.reach(Math.max(known, least)));
                         }))
                 .thenCompose(_ -> patchFrom(known)));
     }

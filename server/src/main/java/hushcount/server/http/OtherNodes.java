@@ -53,7 +53,9 @@ public final class OtherNodes {
     /** The run that goes with the Java client's route, as {@link Greeting} has it. Nodes of 5.0.0 would take it for a bad token. */
     static Optional<String> runOfRoute(View view, @Nullable String dialled) {
         Roster roster = view.topology().roster();
-        return dialled == null || isANode(roster.nodes(), dialled) || roster.level().admitsRelease5()
+        return dialled == null
+                        || isANode(roster.nodes(), dialled)
+                        || roster.level().admitsRelease5()
                 ? Optional.empty()
                 : Optional.of(view.progress().halted() ? Greeting.HALTED : view.run());
     }

@@ -191,7 +191,16 @@ public final class Services implements AutoCloseable {
                     () -> ledger.isLoading() || counter.isLoading());
             catalogue = new SharedCatalogue(files, link, disk);
             soundness = new Soundness(env, peers, link, () -> report(List.of()));
-            backups = new SealedBackups(env, anyCell, genesis, authority, link, counter, catalogue, ingest.bookmarks(), new ImportMarks(genesis, buckets));
+            backups = new SealedBackups(
+                    env,
+                    anyCell,
+                    genesis,
+                    authority,
+                    link,
+                    counter,
+                    catalogue,
+                    ingest.bookmarks(),
+                    new ImportMarks(genesis, buckets));
             ContinuousBackup continuous = running.keep(new ContinuousBackup(
                     env,
                     genesis,

@@ -9,8 +9,8 @@ import hushcount.server.control.release.Calendar;
 import hushcount.server.control.state.ControllerState;
 import hushcount.server.identity.NodeAddress;
 import hushcount.server.identity.Role;
-import hushcount.server.view.Progress;
 import hushcount.server.view.Level;
+import hushcount.server.view.Progress;
 import hushcount.server.view.Roster;
 import hushcount.wire.Greeting;
 import java.util.List;
@@ -47,7 +47,8 @@ class OtherNodesTest {
         List<NodeAddress> nodes = first.nodes().stream()
                 .map(node -> new NodeAddress(node.id(), "host-" + node.id(), 7700, ""))
                 .toList();
-        ControllerState live = made.withNext(new Roster(first.version(), nodes, first.controller()).with(first.level()));
+        ControllerState live =
+                made.withNext(new Roster(first.version(), nodes, first.controller()).with(first.level()));
         ControllerState halted = live.with(live.progress().with(Progress.Hold.COPIED));
         ControllerState trial = Calendar.abandon(halted, Minutes.day(PaperCluster.FIRST_MINUTE), nodes);
 

@@ -86,8 +86,9 @@ public final class Network {
     }
 
     boolean losesCall(String from, String to, int method) {
-        return loses(from, to) || (!undialled.isEmpty() && undialled.contains(new Link(from, to)))
- || (!lostCalls.isEmpty() && lostCalls.contains(new Calls(from, method)));
+        return loses(from, to)
+                || (!undialled.isEmpty() && undialled.contains(new Link(from, to)))
+                || (!lostCalls.isEmpty() && lostCalls.contains(new Calls(from, method)));
     }
 
     boolean loses(String from, String to) {

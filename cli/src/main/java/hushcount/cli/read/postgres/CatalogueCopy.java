@@ -34,7 +34,8 @@ record CatalogueCopy(Database database, Layout layout, Source source) {
         String releasedUpTo = head.required("released_up_to").asString();
         moveEmbargoTo(releasedUpTo);
         long added = database.update(
-                "INSERT INTO catalogue_rows SELECT *, coalesce(released > ?, false) FROM pg_temp.arrived", releasedUpTo);
+                "INSERT INTO catalogue_rows SELECT *, coalesce(released > ?, false) FROM pg_temp.arrived",
+                releasedUpTo);
         database.update(
                 "UPDATE hushcount_export SET catalogue_version = ?, released_up_to = ?",
                 head.required("version").asString(),

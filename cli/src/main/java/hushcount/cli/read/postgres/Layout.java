@@ -170,7 +170,8 @@ record Layout(List<String> fields, String item, Map<String, List<String>> scope)
                         .map(field -> "coalesce(i.%1$s = r.%1$s, true)".formatted(Text.identifier(nameOf(field))))
                         .collect(Collectors.joining(" AND "));
             case "conditions" -> list(fields, "", column -> column + " text COLLATE \"C\"");
-            // A caller could have the inner plans printed, and compiling one for each call would cost more than running it.
+            // A caller could have the inner plans printed, and compiling one for each call would cost more than running
+            // it.
             case "as_owner" ->
                 "LANGUAGE sql STABLE SECURITY DEFINER SET search_path FROM CURRENT SET debug_print_plan = off SET jit = off";
             // It ends a function's body, so it is too long for any field's name to hold.
@@ -183,7 +184,9 @@ record Layout(List<String> fields, String item, Map<String, List<String>> scope)
             case "in_export_scope" -> goesByCatalogue() && scopedByCatalogue ? inCatalogue("{{shows_record}}") : "true";
             case "shows_incident" ->
                 sql("(SELECT hushcount_unbound($1, {{needs_see_ahead}})) OR {{owns_row}}"
-                        + (goesByCatalogue() ? " OR {{item}} IS NULL AND EXISTS (SELECT FROM hushcount_rights($1))" : ""));
+                        + (goesByCatalogue()
+                                ? " OR {{item}} IS NULL AND EXISTS (SELECT FROM hushcount_rights($1))"
+                                : ""));
             case "function_of_latest" -> sql(FUNCTION_OF_FIGURES.formatted("latest", "true"));
             case "function_of_hourly" -> sql(FUNCTION_OF_FIGURES.formatted("hourly", "first_minute = $2"));
             case "function_of_daily" -> sql(FUNCTION_OF_FIGURES.formatted("daily", "first_minute = $2"));

@@ -283,7 +283,8 @@ class TablesTest {
                     .limit(role.equals("analyst") ? 1 : records.size())
                     .map(record -> List.of(record.track(), "US"))
                     .toList();
-            source.incidents = List.of(Json.MAPPER.readTree("""
+            source.incidents =
+                    List.of(Json.MAPPER.readTree("""
                     {"first_minute": "2026-03-05T23:10:00Z", "last_minute": "2026-03-05T23:20:00Z", "where": {"track": "%s"}}""".formatted(role.equals("analyst") ? "own" : secret + 0)));
             try (Exporter exporter = new Exporter(MIDNIGHT - 1, "Harbour", "Rival")) {
                 exporter.walkTo(MIDNIGHT);

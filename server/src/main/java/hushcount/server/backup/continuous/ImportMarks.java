@@ -26,8 +26,10 @@ public record ImportMarks(Genesis genesis, Bucket.Opener buckets) implements Day
 
     @Override
     public void requireNoOther(View view, Day count) {
-        if (ask(view, bucket -> bucket.list(prefixOf(count)).keySet().stream()
-                .anyMatch(name -> !name.equals(nameOf(count))))) {
+        if (ask(
+                view,
+                bucket ->
+                        bucket.list(prefixOf(count)).keySet().stream().anyMatch(name -> !name.equals(nameOf(count))))) {
             throw new Refusal(
                     409,
                     Minutes.formatDay(count.number())
