@@ -21,7 +21,7 @@ public final class CatalogueLines {
     public CatalogueLines(Model model, int firstDay, int lastDay) {
         discography = model.discography()
                 .orElseThrow(
-                        () -> new IllegalArgumentException("only the shapes fans and tidewell-fans have a catalogue"));
+                        () -> new IllegalArgumentException("only the shapes fans, tidewell-fans and global have a catalogue"));
         if (lastDay - firstDay >= MOST_DAYS) {
             throw new IllegalArgumentException("a catalogue covers at most " + MOST_DAYS + " days");
         }

@@ -41,16 +41,17 @@ public final class Discography {
     private static final double GUEST_SHARE = 0.12;
     private static final int MAJOR_LABELS = 3;
     private static final double MAJORS_SHARE = 0.4;
-    private static final int ARTISTS_PER_LABEL = 40;
     private static final double LARGEST_FAN_SHARE = 0.03;
 
     private final int oldTracks;
     private final int oldAlbums;
     private final int artists;
+    private final int artistsPerLabel;
     private final long seed;
 
     /** The back catalogue has at least {@code leastTracks}, and ends with a whole album. */
-    Discography(int leastTracks, long seed) {
+    Discography(int leastTracks, int artistsPerLabel, long seed) {
+        this.artistsPerLabel = artistsPerLabel;
         this.seed = seed;
         int cycles = Math.ceilDiv(leastTracks, ALBUM_AT.length);
         oldTracks = cycles * ALBUM_AT.length;
@@ -98,7 +99,7 @@ public final class Discography {
         return Dice.spare(bits) < MAJORS_SHARE
                 ? Dice.below(bits, MAJOR_LABELS)
                 : (int) (MAJOR_LABELS
-                        * StrictMath.pow(2 + (double) artists / ARTISTS_PER_LABEL / MAJOR_LABELS, Dice.unit(bits)));
+                        * StrictMath.pow(2 + (double) artists / artistsPerLabel / MAJOR_LABELS, Dice.unit(bits)));
     }
 
     /** What comes out on a day since 1970, largest first. */

@@ -24,7 +24,6 @@ public final class Pace {
 
     private static final long HOUR_MILLIS = 3_600_000;
     private static final long SPIKE_MILLIS = 600_000;
-    private static final int SPIKE_FACTOR = 3;
 
     private final double[] firstEvent;
     private final long[] startNanos;
@@ -54,12 +53,12 @@ public final class Pace {
                 .boxed()
                 .max(Comparator.comparingDouble(model::rateAt))
                 .orElseThrow();
-        long stageMillis = model.shape().spikes() ? SPIKE_MILLIS : HOUR_MILLIS;
+        long stageMillis = model.shape().spike() > 1 ? SPIKE_MILLIS : HOUR_MILLIS;
         List<Stage> stages = new ArrayList<>();
         for (long from = Math.floorDiv(startMillis, stageMillis) * stageMillis; from < endMillis; from += stageMillis) {
             long ofDay = Math.floorMod(from, 24 * HOUR_MILLIS);
-            boolean spike = model.shape().spikes() && ofDay == peakHour * HOUR_MILLIS + 2 * SPIKE_MILLIS;
-            double rate = model.rateAt((int) (ofDay / HOUR_MILLIS)) * (spike ? SPIKE_FACTOR : 1);
+            boolean spike = ofDay == peakHour * HOUR_MILLIS + 2 * SPIKE_MILLIS;
+            double rate = model.rateAt((int) (ofDay / HOUR_MILLIS)) * (spike ? model.shape().spike() : 1);
             long millis = Math.min(endMillis, from + stageMillis) - Math.max(startMillis, from);
             stages.add(new Stage(rate, Duration.ofMillis(millis)));
         }

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param botShare the share of events that bots make
  * @param turns how sessions are dealt to listeners
  * @param queues what sessions play, or null if tracks are chosen one by one and all days are alike
- * @param spikes whether the day has a spike of ten minutes at three times the peak
+ * @param spike how many times the busiest hour's rate comes during ten of its minutes, or 1 for a day without a spike
  */
 public record Shape(
         int listeners,
@@ -31,16 +31,17 @@ public record Shape(
         double botShare,
         Turns turns,
         @Nullable Queues queues,
-        boolean spikes) {
+        double spike) {
 
     /**
      * The shares of sessions that play albums, and shared playlists, in order. The rest play favourites or a radio.
      *
      * @param fans whether listeners have the habits of {@link Shape#FANS}, and tracks a {@link Discography}
+     * @param artistsPerLabel the mean in that discography
      */
-    public record Queues(double albums, double playlists, boolean fans) {
+    public record Queues(double albums, double playlists, boolean fans, int artistsPerLabel) {
         public Queues(double albums, double playlists) {
-            this(albums, playlists, false);
+            this(albums, playlists, false, 0);
         }
     }
 
@@ -87,11 +88,11 @@ public record Shape(
             0.02,
             Turns.NATURAL,
             new Queues(0.2, 0.3),
-            false);
+            1);
 
     /** The same kind of day for lighter, more uneven listeners in fewer countries, who live on playlists. */
     public static final Shape PLAYLISTS = new Shape(
-            40_000_000, 45, 1.1, 60, 30_000_000, 10_000, 3.6, 0.25, 0.01, Turns.NATURAL, new Queues(0.08, 0.55), false);
+            40_000_000, 45, 1.1, 60, 30_000_000, 10_000, 3.6, 0.25, 0.01, Turns.NATURAL, new Queues(0.08, 0.55), 1);
 
     /** Very uneven listeners whose daily rhythm peaks at 1.5 million events a second, on 300 million keys. */
     public static final Shape TIDEWELL = new Shape(
@@ -106,7 +107,7 @@ public record Shape(
             0.02,
             Turns.NATURAL,
             new Queues(0.2, 0.3),
-            true);
+            3);
 
     /**
      * An ordinary service with the habits that are hardest on caps: queues with their popular tracks first, loops, runs
@@ -123,8 +124,8 @@ public record Shape(
             0.25,
             0.01,
             Turns.NATURAL,
-            new Queues(0.22, 0.38, true),
-            false);
+            new Queues(0.22, 0.38, true, 40),
+            1);
 
     /** {@link #TIDEWELL}'s volume with the habits of {@link #FANS}. */
     public static final Shape TIDEWELL_FANS = new Shape(
@@ -138,12 +139,27 @@ public record Shape(
             0.25,
             0.02,
             Turns.NATURAL,
-            new Queues(0.2, 0.3, true),
-            true);
+            new Queues(0.2, 0.3, true, 40),
+            3);
+
+    /** A worldwide service of ordinary {@link #FANS}, with 20,000 labels and a spike of 4.5 million events a second. */
+    public static final Shape GLOBAL = new Shape(
+            250_000_000,
+            50,
+            1,
+            Regions.COUNT,
+            150_000_000,
+            60_000,
+            3.9,
+            0.25,
+            0.01,
+            Turns.NATURAL,
+            new Queues(0.22, 0.38, true, 229),
+            24.2);
 
     /** {@link #PLAYLISTS} with far more of the listening on the popular tracks. */
     public static final Shape HITS = new Shape(
-            40_000_000, 45, 1.1, 60, 30_000_000, 1_500, 3.2, 0.25, 0.01, Turns.NATURAL, new Queues(0.08, 0.55), false);
+            40_000_000, 45, 1.1, 60, 30_000_000, 1_500, 3.2, 0.25, 0.01, Turns.NATURAL, new Queues(0.08, 0.55), 1);
 
     /** The same with far less on them. */
     public static final Shape NICHES = new Shape(
@@ -158,7 +174,7 @@ public record Shape(
             0.01,
             Turns.NATURAL,
             new Queues(0.08, 0.55),
-            false);
+            1);
 
     /** Listeners of about one session a day, who seldom come back to a track. */
     public static final Shape LIGHT =
@@ -176,6 +192,7 @@ public record Shape(
             Map.entry("tidewell", TIDEWELL),
             Map.entry("fans", FANS),
             Map.entry("tidewell-fans", TIDEWELL_FANS),
+            Map.entry("global", GLOBAL),
             Map.entry("hits", HITS),
             Map.entry("niches", NICHES),
             Map.entry("light", LIGHT));
@@ -204,7 +221,7 @@ public record Shape(
                 botShare,
                 turns,
                 null,
-                false);
+                1);
     }
 
     public Shape {
@@ -251,7 +268,7 @@ public record Shape(
                 botShare,
                 turns,
                 queues,
-                spikes);
+                spike);
     }
 
     /** Whether listeners take turns, with no repeats within a session. */

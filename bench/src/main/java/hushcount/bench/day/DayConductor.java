@@ -75,6 +75,9 @@ final class DayConductor implements Callable<Integer> {
     @Option(names = "--minute-ms", description = "The least real time that a minute takes.")
     private int minuteMillis = 800;
 
+    @Option(names = "--no-catalogue", description = "Store none, as for a shape whose catalogue is over the limit.")
+    private boolean noCatalogue;
+
     @Option(names = "--out", required = true, description = "The folder for the record.")
     private Path out = Path.of("");
 
@@ -146,13 +149,14 @@ final class DayConductor implements Callable<Integer> {
         if (latest.headers().firstValue("Hushcount-Test").isEmpty() || latest.status() != 404) {
             throw new Failure("the day needs a new cluster, made with --test-clock " + DayLoad.CLOCK_START);
         }
-        if (traffic.model().discography().isPresent()) {
+        boolean withCatalogue = !noCatalogue && traffic.model().discography().isPresent();
+        if (withCatalogue) {
             storeCatalogue(traffic.model());
         }
         setClock(nodes, load.span().minute(-1));
         Analyst.await(nodes, load.span().minute(-2));
         // A real day leaves the catalogue the hour before midnight to reach every node.
-        if (!nodes.awaitAll(api -> api.get("/v1/catalogue"), CATALOGUE_PATIENCE)) {
+        if (withCatalogue && !nodes.awaitAll(api -> api.get("/v1/catalogue"), CATALOGUE_PATIENCE)) {
             System.err.println("not every node has the catalogue, so the first events may wait for it");
         }
     }

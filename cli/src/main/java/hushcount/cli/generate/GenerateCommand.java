@@ -80,7 +80,7 @@ public final class GenerateCommand implements Callable<Integer> {
             order = 3,
             paramLabel = "FILE",
             description = "Write the tracks' artists, albums, labels and times of release as CSV, and send nothing."
-                    + " For the shapes fans and tidewell-fans.")
+                    + " For the shapes fans, tidewell-fans and global.")
     @Nullable
     Path catalogueOut;
 

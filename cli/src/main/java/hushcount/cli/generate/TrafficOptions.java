@@ -32,6 +32,7 @@ final class TrafficOptions {
             description = "realistic (the default: 50 events a listener and day), casual (24), full-rate (3,240),"
                     + " albums (92, as real histories show), playlists (45), tidewell (2,523, with a spike),"
                     + " fans (60, with artists, labels and new releases), tidewell-fans (the same at 2,523),"
+                    + " global (the same at 50, with 150M tracks and a far higher spike),"
                     + " hits and niches (playlists with more and less on popular tracks), light (12),"
                     + " counted (listeners take turns and stay within the caps), or even (the same, for long runs).")
     Shape shape = Shape.REALISTIC;
@@ -50,7 +51,7 @@ final class TrafficOptions {
             order = 12,
             paramLabel = "N",
             converter = Amounts.Quantity.class,
-            description = "About how many tracks there are to choose from (default: the shape's, 1.8M to 100M).")
+            description = "About how many tracks there are to choose from (default: the shape's, 1.8M to 150M).")
     @Nullable
     Double tracks;
 

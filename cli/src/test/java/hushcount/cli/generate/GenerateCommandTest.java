@@ -100,7 +100,7 @@ class GenerateCommandTest {
     void aShapeWithoutACatalogueSaysWhichHaveOne() {
         assertThat(generate("day.csv", "--catalogue-out " + dir.resolve("tracks.csv")))
                 .isNotZero();
-        assertThat(errors.toString()).contains("only the shapes fans and tidewell-fans");
+        assertThat(errors.toString()).contains("only the shapes fans, tidewell-fans and global");
         assertThat(dir).isEmptyDirectory();
     }
 
