@@ -20,8 +20,8 @@ public final class CatalogueLines {
     /** For the back catalogue, and every release that is played between these days since 1970. */
     public CatalogueLines(Model model, int firstDay, int lastDay) {
         discography = model.discography()
-                .orElseThrow(
-                        () -> new IllegalArgumentException("only the shapes fans, tidewell-fans and global have a catalogue"));
+                .orElseThrow(() -> new IllegalArgumentException(
+                        "only the shapes fans, tidewell-fans and global have a catalogue"));
         if (lastDay - firstDay >= MOST_DAYS) {
             throw new IllegalArgumentException("a catalogue covers at most " + MOST_DAYS + " days");
         }

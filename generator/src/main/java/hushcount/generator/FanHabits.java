@@ -44,7 +44,8 @@ final class FanHabits implements Habits, Taste.Chart {
         this.catalogue = catalogue;
         favouriteShare = shape.favouriteShare();
         taste = new Taste(audience, this, tasteSeed, releaseSeed);
-        discography = new Discography(catalogue.reservedTrack() + 1, shares.artistsPerLabel(), Dice.roll(releaseSeed, -3));
+        discography =
+                new Discography(catalogue.reservedTrack() + 1, shares.artistsPerLabel(), Dice.roll(releaseSeed, -3));
         fans = new Fans(discography, audience, Dice.roll(releaseSeed, -4));
         hits = new Releases(shape.tracks(), releaseSeed, LARGEST_HIT_SHARE, Discography.RELEASE_LIFE_DAYS);
         courses = Course.all(lengths);

@@ -58,7 +58,8 @@ public final class Pace {
         for (long from = Math.floorDiv(startMillis, stageMillis) * stageMillis; from < endMillis; from += stageMillis) {
             long ofDay = Math.floorMod(from, 24 * HOUR_MILLIS);
             boolean spike = ofDay == peakHour * HOUR_MILLIS + 2 * SPIKE_MILLIS;
-            double rate = model.rateAt((int) (ofDay / HOUR_MILLIS)) * (spike ? model.shape().spike() : 1);
+            double rate = model.rateAt((int) (ofDay / HOUR_MILLIS))
+                    * (spike ? model.shape().spike() : 1);
             long millis = Math.min(endMillis, from + stageMillis) - Math.max(startMillis, from);
             stages.add(new Stage(rate, Duration.ofMillis(millis)));
         }

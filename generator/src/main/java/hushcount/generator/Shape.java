@@ -163,18 +163,7 @@ public record Shape(
 
     /** The same with far less on them. */
     public static final Shape NICHES = new Shape(
-            40_000_000,
-            45,
-            1.1,
-            60,
-            30_000_000,
-            120_000,
-            3.4,
-            0.25,
-            0.01,
-            Turns.NATURAL,
-            new Queues(0.08, 0.55),
-            1);
+            40_000_000, 45, 1.1, 60, 30_000_000, 120_000, 3.4, 0.25, 0.01, Turns.NATURAL, new Queues(0.08, 0.55), 1);
 
     /** Listeners of about one session a day, who seldom come back to a track. */
     public static final Shape LIGHT =

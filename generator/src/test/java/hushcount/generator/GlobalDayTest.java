@@ -18,7 +18,9 @@ class GlobalDayTest {
                 .map(minute -> (dueBefore(minute + 1) - dueBefore(minute)) / 60)
                 .sorted()
                 .toArray();
-        assertThat(perSecond[1430]).isCloseTo(4_500_000, withinPercentage(1)).isCloseTo(perSecond[1439], withinPercentage(1));
+        assertThat(perSecond[1430])
+                .isCloseTo(4_500_000, withinPercentage(1))
+                .isCloseTo(perSecond[1439], withinPercentage(1));
         long extra = 600 * (perSecond[1430] - perSecond[1429]);
         assertThat(DAY.events() - extra).isCloseTo(250_000_000L * 50, withinPercentage(1));
     }

@@ -13,10 +13,8 @@ import java.util.List;
 record Delivery(List<Item> items) {
     static final Delivery EMPTY = new Delivery(List.of());
 
-    /** A sender adds no more rows once it has so many bytes for one stream, or for all. */
+    /** A sender adds no more rows once it has so many bytes for one stream. */
     static final int STREAM_BYTES = DeltaFeed.ENOUGH_BYTES;
-
-    static final int BYTES = 8 << 20;
 
     /** Less is hardly worth a message, and takes a counter microseconds when it comes with the seal. */
     static final int FEW_BYTES = 4 << 10;

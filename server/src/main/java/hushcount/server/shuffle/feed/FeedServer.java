@@ -49,7 +49,7 @@ public final class FeedServer implements AutoCloseable {
     public FeedServer(Environment env, Peers peers, Map<Integer, ? extends Source> sources) {
         this.sources = sources;
         thread = new FeedThread(env, "ledger-feed-server", this::step);
-        credits = new HeldCredits(thread);
+        credits = new HeldCredits(thread, env.memoryBytes());
         disk = env.pool("ledger-feed-disk", Urgency.RELEASE, 1);
         Sender.serve(this::grant, PeerMethod.ROWS, peers);
         peers.register(

@@ -27,6 +27,14 @@ final class HeldCredits {
 
     private static final int SEAL_WAIT_MILLIS_PER_STREAM = 2;
 
+    /**
+     * When counters catch up, every link has full deliveries on their way, and a node has dozens of links. At 8 MiB each
+     * they filled the heaps of small nodes.
+     */
+    private static final int MEMORY_PER_DELIVERED_BYTE = 2048;
+
+    private static final int LARGEST_DELIVERY_BYTES = 8 << 20;
+
     /** What a stream has for its receiver. */
     enum News {
         FEW_ROWS,
@@ -41,8 +49,13 @@ final class HeldCredits {
     private final FeedThread thread;
     private final Map<String, Held> byReceiver = new LinkedHashMap<>();
 
-    HeldCredits(FeedThread thread) {
+    /** No more streams are added to a delivery that has so many bytes. */
+    private final int deliveryBytes;
+
+    HeldCredits(FeedThread thread, long memoryBytes) {
         this.thread = thread;
+        deliveryBytes =
+                Math.clamp(memoryBytes / MEMORY_PER_DELIVERED_BYTE, Delivery.STREAM_BYTES, LARGEST_DELIVERY_BYTES);
     }
 
     Held hold(Credit credit, CompletableFuture<Delivery> delivery) {
@@ -103,7 +116,7 @@ final class HeldCredits {
         void deliver(Replies replies) {
             try {
                 List<Delivery.Item> items = new ArrayList<>();
-                for (int ask = 0, bytes = 0; ask < asks.size() && bytes < Delivery.BYTES; ask++) {
+                for (int ask = 0, bytes = 0; ask < asks.size() && bytes < deliveryBytes; ask++) {
                     Reply reply = news[ask] == null ? null : replies.to(ask);
                     if (reply != null) {
                         items.add(new Delivery.Item(ask, reply));

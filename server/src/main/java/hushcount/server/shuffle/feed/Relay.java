@@ -50,7 +50,7 @@ final class Relay implements Sender, AutoCloseable {
 
     Relay(Environment env, Peers peers, Sender ownOutboxes) {
         thread = new FeedThread(env, "ledger-relay", this::step);
-        credits = new HeldCredits(thread);
+        credits = new HeldCredits(thread, env.memoryBytes());
         Link.Owner owner = new Link.Owner(peers.self() + " relay", thread, () -> rescue, () -> linksChanged = true);
         links = new Links(owner, peers, PeerMethod.ROWS, ownOutboxes);
         Sender.serve(this, PeerMethod.RELAYED_ROWS, peers);

@@ -1,0 +1,11 @@
+# H1050: counters that caught up filled the heaps of small nodes
+
+**Found by** [runs on 258 one-core servers](../scale-6.md).
+
+**How it showed.** Under long overload, 66 nodes ran out of their 1 GiB heaps. So did 15 when a zone came back after 35 s at 8 million events a second.
+
+**Cause.** A delivery of rows took streams until it had 8 MiB, and a counter that is behind has one on its way on every link. One heap held 112 half-received messages, with 540 MB.
+
+**Fix.** A delivery takes streams until it has a 2,048th of the node's memory, from 2 to 8 MiB.
+
+**Test.** `HeldCreditsTest`.
