@@ -5,6 +5,12 @@ info:
   description: >-
     Differentially private running counts over a live event stream. Any node answers any request.
     The fields of a key are the cluster's own; this document shows the default key, track and region.
+
+    To learn of other nodes, send the header Hushcount-Dialled with the HOST:PORT that you used. The answer's Hushcount-Nodes then names
+    up to eight. Behind a proxy, only an ingest token gets them, and only if none is on loopback. It also gets Hushcount-Run, which it
+    must repeat to those nodes. They answer 503 if the run is not theirs, so that a rehearsal's events never reach the live cluster.
+
+    Times are read with any offset, and written in UTC. HEAD gives the headers of a GET.
 security:
   - token: []
 paths:
@@ -14,6 +20,7 @@ paths:
       description: Up to 100,000 events and 16 MiB. The body may have Content-Encoding gzip.
       parameters:
         - {name: refusals_ok, in: query, description: "Answer 200 in place of 207, for log shippers that would send again.", schema: {type: boolean, default: false}}
+        - $ref: "#/components/parameters/csv"
       requestBody:
         required: true
         content:
@@ -123,7 +130,7 @@ paths:
   /v1/releases/{minute}/counts:
     get:
       summary: Every listed key's row, in a fixed order (role analyst)
-      description: NDJSON unless another format is asked for.
+      description: NDJSON unless another format is asked for. Its since must lie within the release's day.
       parameters:
         - {name: error_parts, in: query, description: "Adds the part_ columns of the change or, without since, of the total.", schema: {type: boolean}}
         - {name: with_minute, in: query, description: Puts the minute in each row., schema: {type: boolean, default: false}}
@@ -140,6 +147,9 @@ paths:
   /v1/releases/stream:
     get:
       summary: Releases as they are published, without gaps (role analyst)
+      description: >-
+        It starts at from, by default the next minute, and ends at to, by default never. It breaks if its node cannot reach the
+        controller, or at a lost minute that may yet be restored.
       parameters:
         - $ref: "#/components/parameters/from"
         - $ref: "#/components/parameters/to"
@@ -218,6 +228,7 @@ paths:
   /v1/series:
     get:
       summary: One key's rows through time (role analyst)
+      description: By default to is the latest minute, and from the start of its day. They may span midnights.
       parameters:
         - $ref: "#/components/parameters/day"
         - $ref: "#/components/parameters/from"
@@ -311,6 +322,7 @@ paths:
   /v1/risers:
     get:
       summary: The listed keys that rose most since an earlier minute (role analyst)
+      description: Over several days, they rank a key that is confirmed on any of them. Under lookups = "listed", hidden counts rank as 0.
       parameters:
         - $ref: "#/components/parameters/minute"
         - $ref: "#/components/parameters/zone"
@@ -333,12 +345,14 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
     post:
       summary: Replace the catalogue (role operator)
+      description: It gives 409 if the first day that is counted with a catalogue is planned meanwhile. Send it again.
       parameters:
         - $ref: "#/components/parameters/ticket"
         - {name: field, in: query, description: The key field that it describes. By default the first., schema: {type: string}}
         - {name: split_artist, in: query, description: "What stands between several artists in one cell, or empty text for nothing. The other columns have such a parameter too.", schema: {type: string, default: "; "}}
         - {name: date_format, in: query, description: "For release dates that do not start with their year, such as M/d/yyyy.", schema: {type: string}}
         - {name: keep_spaces, in: query, description: Spaces around an id are part of it., schema: {type: boolean, default: false}}
+        - $ref: "#/components/parameters/csv"
         - {name: names, in: query, description: "For the field or a column, its name in the body, as in track=isrc.", style: form, explode: true, schema: {type: object, additionalProperties: {type: string}}}
       requestBody:
         description: Records with the field and any of title, artist, album, label, released, artist_id and album_id. Several artists are a list in one, or have one each.
@@ -465,6 +479,7 @@ paths:
   /v1/privacy/budget:
     get:
       summary: The guarantee over a range of days (role analyst)
+      description: By default all days so far. A day that has no plan yet gives 404.
       parameters:
         - {name: from, in: query, schema: {type: string, format: date}, example: "2026-03-05"}
         - {name: to, in: query, schema: {type: string, format: date}, example: "2026-03-06"}
@@ -644,7 +659,7 @@ paths:
       parameters:
         - {name: sound, in: query, description: "Also fail while this node is impaired and a peer is not.", schema: {type: boolean}}
       responses:
-        "200": {description: It has., content: {application/json: {}}}
+        "200": {description: "It has. Its warnings may name memory_nearly_full, memory_full, disk_nearly_full and clock_wrong.", content: {application/json: {}}}
         default: {$ref: "#/components/responses/Problem"}
   /:
     get:
@@ -672,11 +687,12 @@ components:
     day: {name: day, in: query, description: "A day, in UTC unless a series has a zone.", schema: {type: string, format: date}, example: "2026-03-06"}
     from: {name: from, in: query, description: A time in the first minute., schema: {type: string}, example: "2026-03-06T04:00:00Z"}
     to: {name: to, in: query, description: "A time in the last minute, or latest.", schema: {type: string}, example: latest}
-    n: {name: n, in: query, description: "An answer has at most 10,000 rows.", schema: {type: integer, minimum: 1, default: 10}, example: 5}
+    n: {name: n, in: query, description: "An answer has at most 10,000 rows. A larger n is refused only if there are that many.", schema: {type: integer, minimum: 1, default: 10}, example: 5}
     key: {name: key, in: query, description: "The fields of a rollup, with commas between.", schema: {type: string}, example: "track,region"}
     group_by: {name: group_by, in: query, description: "Key fields or the catalogue's columns, with commas between. The rows are then sums, for each group that has a listed key.", schema: {type: string}}
     search: {name: search, in: query, description: "Words that must all occur in the fields, title, artist, album or label, whatever the case, accents and apostrophes.", schema: {type: string}, example: hit}
     without: {name: without, in: query, description: "Columns of the catalogue, apart by commas, that must tell nothing of the track.", schema: {type: string}}
+    csv: {name: csv, in: query, description: "The habits of a CSV body, apart by commas: spare-separator, backslashes, backslash-quotes, restore or as-written.", schema: {type: string}}
     format: {name: format, in: query, schema: {enum: [json, ndjson, csv, parquet]}}
     fields:
       name: fields
@@ -718,6 +734,11 @@ components:
               warnings: {type: array, items: {type: string}, description: After a replacement. Cells that may mean something else than they were read as.}
     Rows:
       description: Rows. Only JSON has the members beside them.
+      headers:
+        Hushcount-Minute: {description: The release that was read., schema: {$ref: "#/components/schemas/Time"}}
+        Hushcount-Counts: {description: It is listeners if per_key is 1 on every day that is read., schema: {enum: [events, listeners]}}
+        Hushcount-Rollup: {description: Given if the answer is a rollup's latest release and the cluster has a later one., schema: {enum: [hourly, daily]}}
+        Hushcount-Latest: {description: That later release., schema: {$ref: "#/components/schemas/Time"}}
       content:
         application/json:
           schema:
@@ -747,7 +768,7 @@ components:
               log: {type: string, maxLength: 64, description: Tells a partition from an earlier one of its name.}
               offset: {type: integer, description: The first that was not read.}
     Since: {description: "A minute's start, a date, or a length of time before the release, such as 1h.", type: string}
-    Zone: {description: "Of plain dates and of per's periods, such as America/New_York or -05:00. The default is UTC or, with per, the offset of from.", type: string}
+    Zone: {description: "Of plain dates and of per's periods, such as America/New_York or -05:00. The default is UTC or, with per, the offset of from or else of to.", type: string}
     Time: {type: string, format: date-time}
     Text: {description: "Up to 1,024 bytes. An integer means its digits.", type: [string, integer], minLength: 1}
     Event:
@@ -801,7 +822,7 @@ components:
         change_saturated: {type: [boolean, "null"]}
         change_since: {$ref: "#/components/schemas/Time"}
         period_start: {description: "With per in a zone other than UTC: when the row's period starts there.", type: string, format: date-time}
-        missing_minutes: {description: "How many minutes of the period asked for have no release, and so are not in the change.", type: integer}
+        missing_minutes: {description: "How many minutes of the period asked for have no release, and so are not in the change: those before the cluster began, past the retention, abandoned or, with per, still to come.", type: integer}
         delayed: {description: "Whether many delayed events moved into the change's period or out of it. Null if one of its days has an estimator_version under 4.", type: [boolean, "null"]}
         delayed_as_of: {description: The last release whose events delayed takes in. It moves on until the lateness has passed., type: [string, "null"], format: date-time}
         counted_until: {description: "Of the watch list: the last minute whose events are in the row. Null before the watch.", type: [string, "null"], format: date-time}
@@ -809,11 +830,11 @@ components:
         incomplete: {description: "Whether an operator's incident says that the total lacks events. Rows have this and the next once the cluster has an incident.", type: boolean}
         change_incomplete: {description: The same for the change., type: boolean}
         listed: {type: boolean}
-        unconfirmed: {description: "Whether noise alone may have listed this known key, so that rankings leave it out.", type: boolean}
+        unconfirmed: {description: "Whether noise alone may have listed this known key, so that rankings leave it out. Absent under lookups = listed, at an epsilon of 1e7 or more, and on days that 3.0.0 or earlier planned.", type: boolean}
         keys: {description: How many counts a sum or group adds up., type: integer}
         listed_only: {description: "Of a ranked group: whether it adds up only its listed keys, and so may be too low.", type: boolean}
     GroupBy: {description: "Key fields, the catalogue's columns, or labels that each key carries. The rows are then the groups.", type: array, maxItems: 8, items: {type: string}}
-    Keys: {type: array, maxItems: 250000, items: {type: object, additionalProperties: {$ref: "#/components/schemas/Text"}}}
+    Keys: {description: "A key may be repeated only for another group. A catalogue's column in place of the track stands for all such tracks, and gives 404 if there are none.", type: array, maxItems: 250000, items: {type: object, additionalProperties: {$ref: "#/components/schemas/Text"}}}
     Ratio:
       type: object
       required: [minute, ratio, ratio_low, ratio_high, numerator, denominator, delayed, incomplete]
