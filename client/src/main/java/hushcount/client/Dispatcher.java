@@ -119,6 +119,11 @@ final class Dispatcher {
     private void scan(long now) {
         nextScanMillis = now + lanes.all().length / LANES_SCANNED_PER_MILLI;
         watchOldest(now);
+        // A caller that takes retry from a stuck shard has no use for waiting, and nobody's events should expire for
+        // it.
+        if (stuckAfterMillis == Long.MAX_VALUE) {
+            lanes.keepTogether(now - deadlineMillis / 2, now);
+        }
         List<Attempt> silent = new ArrayList<>();
         Map<Node, List<ShardLane>> ready = new LinkedHashMap<>();
         for (ShardLane lane : lanes.all()) {

@@ -35,6 +35,17 @@ final class Lanes {
         }
     }
 
+    /** Limits the lanes by the {@link Headway} of the slowest, but holds back no event from before that time. */
+    void keepTogether(long dueMillis, long now) {
+        long limit = Headway.NO_LIMIT;
+        for (ShardLane lane : lanes) {
+            limit = Math.min(limit, lane.headway().limitMillis(now));
+        }
+        for (ShardLane lane : lanes) {
+            lane.limitTo(lane.headway().limitMillis(now) == limit ? Headway.NO_LIMIT : Math.max(limit, dueMillis));
+        }
+    }
+
     /** Keeps the lanes of shards whose range and fields are unchanged, and routes the others' events anew. */
     void follow(ShardIndex newer) {
         List<String> fields = newer.route().fields();

@@ -51,12 +51,12 @@ final class RunQueue {
         }
     }
 
-    /** Takes the first events, as many as a batch may hold, and at most so many. */
-    Batch takeBatch(int mostEvents) {
+    /** Takes the first events, as many as a batch may hold, and at most so many. None was handed over after that time. */
+    Batch takeBatch(int mostEvents, long latestMillis) {
         List<PendingRun> taken = new ArrayList<>();
         int takenEvents = 0;
         long takenBytes = 0;
-        while (!isEmpty() && takenEvents < mostEvents) {
+        while (!isEmpty() && takenEvents < mostEvents && sinceMillis() <= latestMillis) {
             takenBytes += runs.getFirst().run.batchBytes();
             if (takenBytes > FULL_BYTES && !taken.isEmpty()) {
                 break;

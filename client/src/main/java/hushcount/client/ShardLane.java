@@ -24,6 +24,8 @@ final class ShardLane {
         final long sentMillis;
         final Batch batch;
         final Stamp stamp;
+        private final long limitMillis;
+        private final boolean isFull;
         /** Whether the answer proved that this try was not logged, and never will be. */
         boolean turnedAway;
 
@@ -33,6 +35,8 @@ final class ShardLane {
             this.batch = batch;
             stamp = lane.stamper.stamp();
             sentMillis = now;
+            limitMillis = lane.limitMillis;
+            isFull = lane.hasEventsToSend();
         }
 
         @SuppressWarnings("ReferenceEquality")
@@ -48,6 +52,8 @@ final class ShardLane {
     private final Gathering gathering = new Gathering();
     private final Backoff backoff = new Backoff();
     private final StallWatch stall = new StallWatch();
+    private final Headway headway = new Headway();
+    private long limitMillis = Headway.NO_LIMIT;
     private Shard shard;
     private Node leader;
     private int rotation;
@@ -86,9 +92,22 @@ final class ShardLane {
         return waiting;
     }
 
+    Headway headway() {
+        return headway;
+    }
+
+    /** Events that were handed to the client after that time wait for a slower shard. */
+    void limitTo(long millis) {
+        limitMillis = millis;
+    }
+
+    private boolean hasEventsToSend() {
+        return !waiting.isEmpty() && waiting.sinceMillis() <= limitMillis;
+    }
+
     boolean isReady(long now) {
         return attempt == null
-                && !waiting.isEmpty()
+                && hasEventsToSend()
                 && backoff.isOver(now)
                 && (gathering.isOver(now, waiting.bytes()) || hasBacklog());
     }
@@ -127,7 +146,7 @@ final class ShardLane {
     }
 
     Attempt begin(long now) {
-        Batch batch = waiting.takeBatch(window.events());
+        Batch batch = waiting.takeBatch(window.events(), limitMillis);
         lastBatchEvents = batch.count();
         attempt = new Attempt(this, batch, now);
         return attempt;
@@ -142,6 +161,7 @@ final class ShardLane {
         finished.batch.judge(verdicts, waiting::addLast);
         if (verdicts.count(Verdict.RETRY) < verdicts.size()) {
             window.judged(finished.batch.count(), now - finished.sentMillis);
+            headway.judged(finished.isFull, finished.limitMillis, waiting.isEmpty() ? now : waiting.sinceMillis(), now);
             backoff.succeeded();
             stall.noteVerdict();
         } else {
@@ -152,6 +172,7 @@ final class ShardLane {
     /** Sends the first of the events again, to a node that may lead. */
     void retryAt(Node node, long now) {
         window.lostLeader();
+        headway.lostLeader();
         takeBackAttempt();
         leader = node;
         backoff.failed(now);

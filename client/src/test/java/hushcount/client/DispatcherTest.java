@@ -22,6 +22,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Times here are the simulation's, so they do not depend on the machine. */
 class DispatcherTest {
+    private static final int STREAM_EVENTS = 1_800;
+
     private static final int ELECTION_MILLIS = 1200;
     private static final long SOME_TIME = Simulation.FIRST_MINUTE * 60_000L;
 
@@ -342,6 +344,102 @@ class DispatcherTest {
         };
         sim.await(sim.send(400_000));
         assertThat(sizes).anyMatch(events -> events > 50_000);
+    }
+
+    @Test
+    void fastShardsStayWithinSecondsOfOneThatIsOverloaded() {
+        Simulation sim = overloadedAtFirstShard(null);
+
+        List<Submission> sent = stream(sim, 48);
+
+        assertThat(secondsAhead(sent)).isBetween(1.0, 4.0);
+        assertThat(done(sent)).as("of 480, at a quarter of the speed").isGreaterThan(110);
+        sim.latencyMillis = _ -> 20;
+        sim.await(sent.getLast());
+        assertThat(sim.ledgers.counted).hasSize(480 * STREAM_EVENTS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anOverloadedShardThatStopsHoldsUpTheOthersNoLonger(boolean losesLeader) {
+        Simulation sim = overloadedAtFirstShard(null);
+        stream(sim, 10);
+        if (losesLeader) {
+            sim.killed.add(sim.nodes.getFirst());
+        } else {
+            sim.ledgers.busyShards.add(0);
+        }
+
+        List<Submission> sent = stream(sim, losesLeader ? 4 : 12);
+
+        assertThat(begun(sent)).isGreaterThanOrEqualTo(sent.size() - 3);
+    }
+
+    @Test
+    void aShardThatCatchesUpAfterAFaultHoldsUpNobody() {
+        Simulation sim = new Simulation(1, 3, 3, null);
+        sim.latencyMillis = part -> part.shard() == 0 ? part.batch().count() / 8 : 20;
+        sim.killed.add(sim.nodes.getFirst());
+        List<Submission> duringFault = stream(sim, 6);
+        sim.killed.clear();
+
+        for (int second = 0; second < 8; second++) {
+            assertThat(begun(stream(sim, 1))).isGreaterThanOrEqualTo(7);
+        }
+        assertThat(done(duringFault)).isPositive();
+    }
+
+    @Test
+    void shardsThatAnswerLateButTakeAllDoNotHoldEachOtherUp() {
+        Simulation sim = new Simulation(1, 3, 3, null);
+        sim.latencyMillis = part -> 3000 + 1000 * part.shard();
+        List<Submission> sent = new ArrayList<>();
+        for (int second = 0; second < 120; second++) {
+            sent.add(sim.send(300));
+            sim.run(1000);
+        }
+
+        assertThat(done(sent)).isGreaterThanOrEqualTo(110);
+    }
+
+    @Test
+    void noEventExpiresForWaitingOnAnotherShard() {
+        Simulation sim = overloadedAtFirstShard(Duration.ofSeconds(6));
+
+        List<Submission> sent = stream(sim, 20);
+        sim.await(sent.getLast());
+
+        assertThat(sent).allMatch(one -> one.verdicts.count(Verdict.COUNTED) > STREAM_EVENTS / 2);
+    }
+
+    /** It answers about a quarter of its part of a {@link #stream}. */
+    private static Simulation overloadedAtFirstShard(Duration deadline) {
+        Simulation sim = new Simulation(1, 3, 3, deadline);
+        sim.latencyMillis = part -> part.shard() == 0 ? part.batch().count() * 2 / 3 : 20;
+        return sim;
+    }
+
+    private static List<Submission> stream(Simulation sim, int seconds) {
+        List<Submission> sent = new ArrayList<>();
+        for (int tenth = 0; tenth < 10 * seconds; tenth++) {
+            sent.add(sim.send(STREAM_EVENTS));
+            sim.run(100);
+        }
+        return sent;
+    }
+
+    private static double secondsAhead(List<Submission> stream) {
+        return (begun(stream) - done(stream)) / 10.0;
+    }
+
+    private static long begun(List<Submission> sent) {
+        return sent.stream()
+                .filter(one -> one.verdicts.count(Verdict.COUNTED) > 0)
+                .count();
+    }
+
+    private static long done(List<Submission> sent) {
+        return sent.stream().filter(Submission::isDone).count();
     }
 
     @Test
