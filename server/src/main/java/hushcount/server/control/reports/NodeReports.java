@@ -223,6 +223,7 @@ public final class NodeReports {
                 view.topology().ledgers().stream()
                         .flatMap(shard -> behindIn(shard).stream().map(node -> asLaggard(node, shard)))
                         .collect(Collectors.toSet()),
+                view.topology().roster().nodes().size(),
                 nowMillis);
     }
 
