@@ -1,34 +1,69 @@
 # Fault checks of 6.0.0
 
-A model that wrote none of 6.0.0 recorded what clients sent and got back while nodes failed under load, and judged the record with
-checkers outside the product. **Six runs with 854 million events showed no loss and no wrong answer.** Each ran once, and none was repeated until it passed.
+Models that wrote none of 6.0.0 recorded what clients sent and got back while nodes failed under load, and judged the record with
+checkers outside the product. **No run showed a changed or wrong count, or a loss beyond what a write-off order says it drops.**
+One showed acknowledgements that arrived after their day was abandoned ([L1030](bugs/L1030.md)). No run was repeated until it passed.
 
-## The question for many machines
+## The promises
+
+Most runs used a test clock and an epsilon at which the noise rounds to zero, so a published count must equal the acknowledged events.
+Runs 1 to 6 came first, and the lettered runs aim at what they left out.
+
+| Promise | Check | Runs |
+|---|---|---|
+| An acknowledged event counts once, in its own minute or a later one | Published counts against the verdicts, by key and minute. No second `counted`. | All; within the noise in B, D and I |
+| A resend of a counted event is `duplicate`, with the first minute, also after midnight | Resends during the run, and afterwards of a sample and of all that had a `retry`. In B and O, all are resent. | All but I |
+| A published value never changes | Reads from random nodes during the faults, and again at the end | All |
+| Minutes are published in order, whole, and not early | `latest` never goes back. In 1 to 3, A, C and D, also the stream's markers and whole downloads. In B, every minute is downloaded. | All but I |
+| Any event of the open day or the last hour counts, and an older one is refused | Event times up to 28 hours back, and 50 in runs 4 to 6, on both sides of midnight | 1 to 6, A, C, D |
+| No listener passes a cap, across producers and failovers | Every listener. In 4 to 6, a thousand bots that all producers share. | All but I and O |
+| Every event gets a verdict once the faults end | A client without a deadline never gives `RETRY`, and HTTP's retries end | All but I |
+| Power loss, and one old, empty, full or damaged disk, lose nothing acknowledged and need no operator | Unsynced writes are dropped. In A and D each node has an ext4 volume, which is shut down without a flush. | 4, 6, A, D |
+| Nothing is published while the store is down | `latest` stands still from 4 s into an outage | 1, B, C |
+| An upgrade is rolling, can go back, and keeps old clients working | The checks above, with the client of 5.0.0 | 2, C |
+| A refused write-off and `declare-dead` lose nothing. An accepted one loses nothing published, and nothing acknowledged after it. | Each batch has its own key, and every acknowledged event is resent after each order, unless its day was abandoned | O |
+| The noise is unbiased, and has its stated size | 1,000 to 1,200 keys a day: the errors' mean, spread and largest, in standard deviations | B, I |
+| A day has one plan and spends its budget once | `/v1/privacy` never changes, the budget counts each day once, and other events for an imported day are refused | B, and the budget in I |
+| The connector skips no record | Each record is `duplicate` when resent, or its refusal is in the refused topic | B |
+| Exports have each row once, and equal the API | Kafka's rows and markers for every minute. PostgreSQL's latest rows with their cursor during the faults, and its hours, day and label at the end. | B |
+| An imported day appears whole or not at all | It is read throughout, and at the end with each node paused in turn | B, I |
+
+## The lettered runs
+
+All shared one very busy machine, so their waits say little.
+
+| Run | Cluster and load | Faults |
+|---|---|---|
+| A | Four nodes that lead two ledger shards each, after four others were drained. Three Java clients and HTTP, with twentyfold bursts. | Two at a time: kills, pauses, cuts, lost packets, a stuttering node, power loss on one, two and all nodes, and old, empty, full, hung and damaged disks |
+| D | The same on the real clock, set to just before midnight, where each node begins with two shards. Epsilon is 20, so counts are judged only to within 444, and verdicts exactly. | Much the same |
+| O | Five nodes, and two HTTP producers at each | Two nodes of a shard are cut off, paused or killed. `declare-lost`, `abandon-day`, `declare-dead` or `recover` is given, and the fault heals or shifts 1 to 50 s later. |
+| B | Three nodes with default settings and SeaweedFS. Two connectors read Kafka, two exporters write to PostgreSQL 15 and one to Kafka, and two days are imported. | Three at a time: nodes, connectors, exporters, broker, store and database are killed, and some are paused. The import is killed. |
+| I | Four nodes with real noise and a store import three days | During uploads: the command is killed; it is paused while a second overtakes it; a disk is emptied; everything is killed |
+| C | Three nodes with a store go from 5.0.0 up, back and up again, three of the nine restarts by a kill. Then `finalize`, `lateness = "day"`, and on past 01:00. | Two at a time, between the restarts and after them: kills of one and all, pauses, cuts, a stuttering node, store outages |
+
+| Run | Commit | Faults | Events | Values judged | Result |
+|---|---|---|---|---|---|
+| A | 8f465eeb | 23 | 10,000,000 | 294,695 | Held. It drew no damaged disk, and ended before midnight. |
+| D | 8f465eeb | 23 | 12,426,880 | 130,612 | Held |
+| O | 8f465eeb | 8 orders, of which 5 were accepted | 606,120 | 47,744 | Held. `declare-lost` dropped 5,675 events, which counted once when resent. |
+| O, another seed | 8f465eeb | 9 orders, of which 4 were accepted | 681,060 | 48,416 | **L1030.** Otherwise it held, with 3,107 events dropped and resent. |
+| B | 8f465eeb | 55 | 533,000, and 120,000 imported | 4,800 noisy counts, 2,866 rows in PostgreSQL, 851 in Kafka | Held, but for a mistake of the checker's |
+| I | 8f465eeb | 4 | 90,000 | 3,000 noisy counts | Held |
+| C | 8f465eeb | 47 | 5,911,680 | 635,490 | Held |
+
+- **The checkers changed twice after they had flagged something.** B flagged 99 rows whose "at least" has a low end of 0 where the API's is negative. That is how `get` shows them, as the guide promises.
+  O flagged every acknowledgement that arrived after `abandon-day` had returned. It now counts those of L1030 apart, and flags those that were sent afterwards.
+- **A first try of C was stopped unjudged** after three restarts, since its script would not have waited for the rest.
+- **Some values have slack,** where the record cannot tell whether or when an unanswered try counted: 1,442 in A, 10,076 in the two runs of O, and 37,749 in C.
+- **One exporter in B ended by a SIGHUP** as it was resumed after a pause. Its sender was not found. It was started again, and its rows were right.
+
+## Runs 1 to 6
 
 Do the promises hold at full size on separate machines, through real power loss, a cut zone, a pause and a kill, under overload?
 One machine cannot take 4.5 million events a second beside its producers, and its nodes share one page cache. The smallest cluster that
 answers it has three zones of three 8-core servers, so that a zone is more than a node, and six 4-core producers. It took 34 core-hours.
 
-## The promises
-
-Every run used a test clock and an epsilon at which the noise rounds to zero, so a published count must equal the acknowledged events.
-
-| Promise | Check | Runs |
-|---|---|---|
-| An acknowledged event counts once, in its own minute or a later one | Published counts against the verdicts, by key and minute. No second `counted`. | All |
-| A resend of a counted event is `duplicate`, with the first minute, also after midnight | Resends during the run, and afterwards of a sample and of all that had a `retry` | All |
-| A published value never changes | Reads from random nodes during the faults, and again at the end | All |
-| Minutes are published in order, whole, and not early | `latest` never goes back. In 1 to 3, also the stream's markers and whole downloads. | All |
-| Any event of the open day or the last hour counts, and an older one is refused | Event times up to 28 hours back, and 50 in runs 4 to 6, on both sides of midnight | All |
-| No listener passes a cap, across producers and failovers | Every listener in 1 to 3. In 4 to 6, a thousand bots that all producers share. | All |
-| Every event gets a verdict once the faults end | A client without a deadline never gives `RETRY` | All |
-| Nothing is published while the store is down | `latest` stands still from 4 s into an outage | 1 |
-| An upgrade is rolling, can go back, and keeps old clients working | All the checks above, with the client of 5.0.0 | 2 |
-| Power loss loses nothing acknowledged, and needs no operator | Unsynced writes are dropped | 4, 6 |
-
-## The runs
-
-Runs 1 to 3 shared one very busy machine, so their waits say little. They used three Java clients and HTTP. Runs 4 to 6 used the nine
+Runs 1 to 3 shared one very busy machine, and used three Java clients and HTTP. Runs 4 to 6 used the nine
 servers, TLS, 36 Java clients, 40 million listeners and 15 million tracks in 20 regions. They were offered 0.6 to 9 million events a second,
 and 4% more as resends. Their values are 20,000 sampled keys, and a rollup by region that covers every event. Every run crossed a midnight.
 
@@ -48,7 +83,7 @@ Run 1 had 3,000 points, and refused 2 of 356,145 capped events although they fit
 
 ## The waits
 
-These are single runs on virtual machines, whose processors differ and whose traffic goes through tunnels.
+Runs 4 to 6 are single runs on virtual machines, whose processors differ and whose traffic goes through tunnels.
 
 - **These servers took only 2 to 3.4 million events a second under overload,** so they did not hold the threefold spike. A cluster on the
   test clock starts with one ledger shard a node, where a real one has two. The rollup and the resends also cost time.
@@ -62,9 +97,10 @@ These are single runs on virtual machines, whose processors differ and whose tra
 
 ## Not covered
 
-- Real noise, the privacy budget, the real clock, wrong clocks, and two ledger shards on each node.
-- A whole day at full size, and more than a few minutes of load. Power loss met at most 200 million events, and heavy writing saves some unsynced data early.
-- The write-off orders and their fences, rollbacks, restores, and `admin import`. That the store's mark precedes each release was seen only through two outages.
-- An upgrade on separate machines, with a store, or to a commit after 49dfe18c.
-- Prices, known keys and rising caps, and so the planning that changed between runs 5 and 6.
-- Full, slow or damaged disks as deliberate faults, Kafka, PostgreSQL, and the Python client.
+- Wrong clocks, rollbacks of most disks, restores, `declare-controller-lost` and `declare-moved`.
+- A whole day at full size, and more than some minutes of load. Power loss met at most 200 million events, and heavy writing saves some unsynced data early.
+- On separate machines: an upgrade, write-offs, disk faults, real noise, and any commit after 2bf76ef2. Cells were in no run.
+- Write-offs beside a store, through the Java client, or before an upgrade is finalized. A power cut of the store, the broker or the database.
+- That the store's mark precedes each release was seen only through outages. The budget was checked as the cluster reports it, and by values that never change.
+- Prices and rising caps, since no day had them. B listed only a few keys a minute, and did not try the database's row policies.
+- Disks that are slow but do not hang, two bad disks at once, and the Python client.
