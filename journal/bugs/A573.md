@@ -19,7 +19,7 @@ Values are still shown. Paced caps cannot run dry, and self-set caps' activity b
 **The second fix.** That rule took any later counted events as a sign that the listeners still had points, so newcomers switched it off. But points do not come back: if the same listeners go on, the ratio stays high.
 Now later events count only until the ratio falls under half of the steep span's.
 
-Fans who repeat a release also make the ratio leap and fall. The first try therefore gave every key a useless upper end for the rest of the day, in 7 of 8 such days under fixed caps.
+Fans who repeat a release also make the ratio leap and fall. The first try therefore gave every key a useless upper end for the rest of the day, in 6 of 8 such days under fixed caps.
 So a span is left out if repeats explain it: by the activity under self-set caps, and otherwise by the tally of filled keys. That tally must be the whole day's, since fans fill their key a span before they stop.
 
 The table has the share of readings, up to midnight, whose upper end was too low for a key of the span's last four minutes. Crowds of 100,000 and a million had 120 points, which lasted 10, 16 or 22 minutes.
