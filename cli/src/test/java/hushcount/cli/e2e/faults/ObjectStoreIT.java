@@ -222,6 +222,25 @@ class ObjectStoreIT {
     }
 
     @Test
+    void aWholeDayThatWasSavedByHandIsRestoredBesideTheStoresPartOfIt() throws IOException {
+        try (Drill drill = start(1, "")) {
+            drill.playMinute();
+            awaitBackup(drill);
+            Files.delete(drill.node("n1").directory().storeCredentials());
+            playMinuteWithoutTheStore(drill);
+            drill.await(
+                    "the backup by hand",
+                    () -> operator(drill, "backup", store.url).out().contains("2026-03-05 is backed up"));
+
+            loseEveryMachine(drill);
+            ObjectStore.giveCredentials(drill.node("n1"));
+            assertThat(operator(drill, "restore", store.url).ok())
+                    .contains("up to " + START + ", is restored", "2026-03-05 is restored");
+            drill.assertUnchanged();
+        }
+    }
+
+    @Test
     void aSecondLossRestoresTheAbandonedDayAndChoosesNoHistoryUnasked() throws IOException {
         try (Drill drill = start(1, "")) {
             String confirm = "--confirm=restore,abandon-day,give-up-days,take-over-store";
