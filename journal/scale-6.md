@@ -10,8 +10,35 @@ Do [credits and leads that stay](overload.md) hold 15 million within 1 s, and 90
 Cells begin at 256 nodes, and the collapse needed one slow shard among hundreds, so neither one machine nor a smaller cluster can say.
 There are 200 producers on ten 8-core machines, as then. One schedule of 14 minutes holds the rising load, the overload and the faults.
 
+**It failed** (8f465eeb). Goodput counts an event once its whole batch has verdicts. *Answered* is what the shards answered, by the nodes' metrics.
+
+| Offered, millions a second | Goodput | Answered | Ack p50; p99, s | Lag until a chart, s | Idle: median server | Servers under 5% idle |
+|---|---|---|---|---|---|---|
+| 1.5, the first minute | 1.5 | 1.5 | 0.54; 0.99 | 2.5 | 46 to 63% | 0 or 1 |
+| 4.5 | 4.5 | 4.5 | 0.54; 1.97 | 0.9 | 44 to 62% | 0 |
+| 10 | 9.8 | 10 | 0.67; 1.20 | 1.4 | 44 to 51% | 0 or 1 |
+| 15, two minutes | 9.1, 12.1 | 15 | 15 to 31; 40 to 58 | 2.4, 3.5 | 33 to 38% | 7 to 16 |
+| 20 | 7.8 | 19.6 | 52; 83 | 4.5 | 26 to 29% | 23 to 33 |
+| 40, two minutes | 5.2, 4.6 | 27, 22 | 80 to 130; 124 to 175 | 6.2, 58 | 0 to 10% | 119 to 219 |
+
+- **About ten slow machines set the goodput.** Their hosts took a fifth or more of their core. Clients freed memory shard by shard, so the other shards ran minutes ahead, and the slow nodes
+  had to follow and count for those. At 40 million their own judges got 4 to 7% of a core, and the median node's 14%.
+- The step from 1.5 to 4.5 million made 11 cold leaders hand over within 2 s, which probably is that minute's p99.
+- At 40 million, shards began to split, and 86 were moving ([H1051](bugs/H1051.md)).
+- **From two minutes later, nodes ran out of heap: 66 of the 248 whose logs were fetched** ([H1050](bugs/H1050.md)). Releases stopped. Two minutes after those were started again, 21 were dead.
+- The run was given up there, so **its counts are unchecked**, and so is whether it would have recovered.
+
 **A second question, written after that run collapsed and before the next load.** The fast shards ran minutes ahead of the slow ones. Does goodput hold if
 clients have 8 MiB and not 256, so that they cannot? The faults were not reached, so they come first, at 8 million a second, on fresh nodes on the same machines.
+
+**That failed too, before the overload, so the question stayed open.** A probe sent 1,500 events four times a second. Its longest wait was 1.2 s after a kill, and 4.0 s when a zone was cut off.
+The zone came back after 35 s, and **the cluster did not recover in the three minutes that it was watched:** the probe waited 99 s, shards answered 2 to 5 million a second, and 15 nodes ran out of heap.
+The load rose to 30 million 80 s after the return, when shards were already down to 2.6 million. The counts are unchecked.
+
+- Every node's connections doubled within 20 s, and its heap too. The cut-off relays had been waiting on all copies of all ledgers, each time for the rows of their whole cell, and now got them all at once.
+- From 20 s after the return, the controller moved the copies that were still catching up.
+
+Both runs together took 171 core-hours.
 
 ## A tenth of Tidewell's day
 

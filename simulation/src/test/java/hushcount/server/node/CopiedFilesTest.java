@@ -21,7 +21,8 @@ class CopiedFilesTest {
     @MethodSource("seeds")
     void aFolderThatWasCopiedWithoutASyncOutlastsAPowerCut(int seed) {
         OnDisk.run(seed, disk -> {
-            NodeDirectory before = new NodeDirectory(Directories.create(disk.mount().resolve("n1")));
+            NodeDirectory before =
+                    new NodeDirectory(Directories.create(disk.mount().resolve("n1")));
             Files.createDirectory(before.tls());
             for (Path file : copiedFiles(before)) {
                 Files.writeString(file, "copied");
@@ -38,6 +39,9 @@ class CopiedFilesTest {
     }
 
     private static List<Path> copiedFiles(NodeDirectory directory) {
-        return List.of(directory.config(), directory.storeCredentials(), directory.tls().resolve("node.key"));
+        return List.of(
+                directory.config(),
+                directory.storeCredentials(),
+                directory.tls().resolve("node.key"));
     }
 }

@@ -327,7 +327,8 @@ public final class Outbox implements AutoCloseable {
     public double partAfter(Cursor from, int counterShards) throws IOException {
         Chain known = chain;
         return known.relationOf(from) == Relation.BEHIND
-                ? (double) counterShards / known.segmentOf(from.seq()).read(from.seq()).header().counterShards()
+                ? (double) counterShards
+                        / known.segmentOf(from.seq()).read(from.seq()).header().counterShards()
                 : 1;
     }
 

@@ -103,11 +103,14 @@ class FeedServerTest implements Peers {
                 random.nextBytes(key);
                 rows.add(random.nextLong(), key, 0, key.length);
             }
-            other.append(rows.cut(Objects.requireNonNull(other.end()), 64, from.sealedMinute(), 0).getFirst());
+            other.append(rows.cut(Objects.requireNonNull(other.end()), 64, from.sealedMinute(), 0)
+                    .getFirst());
         }
 
-        assertThat(chunksDelivered(new Ask(self(), from, new int[] {0, 1, 2, 3}, false))).isEqualTo(10);
-        assertThat(chunksDelivered(new Ask(self(), from, new int[] {0, 1, 2, 3}, true))).isEqualTo(3);
+        assertThat(chunksDelivered(new Ask(self(), from, new int[] {0, 1, 2, 3}, false)))
+                .isEqualTo(10);
+        assertThat(chunksDelivered(new Ask(self(), from, new int[] {0, 1, 2, 3}, true)))
+                .isEqualTo(3);
     }
 
     @Override
@@ -131,7 +134,8 @@ class FeedServerTest implements Peers {
 
     private long chunksDelivered(Ask ask) throws Exception {
         Delivery delivery = server.grant(new Credit("n2", 0, 0, List.of(ask))).get(20, TimeUnit.SECONDS);
-        return ((Rows) delivery.items().getFirst().reply()).next().seq() - ask.from().seq();
+        return ((Rows) delivery.items().getFirst().reply()).next().seq()
+                - ask.from().seq();
     }
 
     private static int sealOf(CompletableFuture<Delivery> delivery) throws Exception {
