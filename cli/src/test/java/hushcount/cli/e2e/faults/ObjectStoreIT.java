@@ -473,12 +473,14 @@ class ObjectStoreIT {
             drill.restartAll(drill::saveFolder);
             drill.awaitSettled();
             drill.run("admin", "token", "revoke", "analyst").ok();
-            drill.await("the store's mark", () -> !store.names("revoked/").isEmpty());
+            drill.run("admin", "new-join-secret").ok();
+            drill.await("the store's marks", () -> store.names("revoked/").size() == 2);
 
             drill.restartAll(drill::putFolderBack);
             drill.awaitWithheld("are copies");
             drill.await("the refusal", () -> drill.readStatus(START) == 401);
             assertThat(drill.run("admin", "token", "list").ok()).contains("ingest");
+            drill.await("the retirement", () -> drill.run("admin", "audit").ok().contains("retire-certificates join secrets"));
 
             // These folders may as well be a rehearsal's, beside originals that obey the store's marks.
             Set<String> marks = store.names("revoked/");
