@@ -11,4 +11,7 @@ and does not look at the view again before it answers. `declare-lost` may have t
 **Harm.** Small. The events were sent before the order returned, and it drops all unpublished events, as it says. A slow network would show a producer the same.
 But the node acknowledges events of a day that it knows to be abandoned.
 
-**An idea for a fix.** Before it answers, a node turns into `retry` the verdicts of any shard that has been written off since the request began.
+**Fix.** If the ledgers were replaced during a request, the node turns its acknowledgements of unpublished minutes into `retry` before it answers. After `declare-lost` nothing is withdrawn: the node cannot tell which
+verdicts the survivor has, and that order says that it may lose any that were given before it.
+
+**Test.** `EndedAccessTest.anAnswerAcknowledgesNothingOfADayThatWasAbandonedMeanwhile`.
