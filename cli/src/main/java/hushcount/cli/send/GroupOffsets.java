@@ -218,7 +218,8 @@ final class GroupOffsets implements ConsumerRebalanceListener {
             moveTo(first);
             newStarts++;
             commit(first);
-            Progress.note("The group has lost offsets, as when its topic is made again. Those partitions are read again.");
+            Progress.note(
+                    "The group has lost offsets, as when its topic is made again. Those partitions are read again.");
         } catch (Failure e) {
             if (!e.mayPass()) {
                 throw e;

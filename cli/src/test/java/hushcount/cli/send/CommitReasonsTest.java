@@ -133,7 +133,9 @@ class CommitReasonsTest {
         }
 
         void checkReasons() {
-            topic.groupOffsets.forEach((partition, committed) -> assertThat(LongStream.range(excusesDeleted && topic.generation > 0 ? topic.earliest(partition) : 0, committed.offset())
+            topic.groupOffsets.forEach((partition, committed) -> assertThat(LongStream.range(
+                                    excusesDeleted && topic.generation > 0 ? topic.earliest(partition) : 0,
+                                    committed.offset())
                             .mapToObj(offset -> new Place(topic.generation, partition.partition(), offset))
                             .filter(place -> !accounted.contains(place) && !(hasFoundEvent && filtered.contains(place)))
                             .toList())
@@ -175,7 +177,8 @@ class CommitReasonsTest {
                 options.conditions = List.of("kind=" + wantedKind);
                 var rules = new RecordReader.Rules(
                         RowRules.fixed(options, List.of("track"), true), null, false, keepsRefused);
-                var identity = new TopicIdentity(ModelTopic.NAME, "kafka", _ -> hasIds ? new Uuid(1, topic.generation) : Uuid.ZERO_UUID);
+                var identity = new TopicIdentity(
+                        ModelTopic.NAME, "kafka", _ -> hasIds ? new Uuid(1, topic.generation) : Uuid.ZERO_UUID);
                 Positions positions = new Positions(new Mark(wantedKind));
                 bookmark.belongTo(identity);
                 offsets = new GroupOffsets(member, identity, positions, bookmark, new RefusalSamples(""));

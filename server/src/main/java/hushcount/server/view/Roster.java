@@ -72,7 +72,8 @@ public record Roster(
 
     /** The cells stay as they were, and may need to be arranged anew. */
     public Roster withNodes(List<NodeAddress> members, Placement newController) {
-        return new Roster(version, members, newController, cells, removed, certifiedFrom, maintenance, level, suspended);
+        return new Roster(
+                version, members, newController, cells, removed, certifiedFrom, maintenance, level, suspended);
     }
 
     public Roster withCells(List<List<String>> changed) {

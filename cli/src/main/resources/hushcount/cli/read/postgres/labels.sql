@@ -43,6 +43,15 @@ CREATE VIEW label_daily AS
 SELECT d.label, {{key}}, (period_start AT TIME ZONE 'UTC')::date AS day, {{answer}}, missing_minutes, delayed_as_of, {{whole_parts}}
 FROM hushcount_label_days(current_user) d, hushcount_label_day(current_user, d.label, d.period_start) r, {{marks}};
 
+-- One track's rows by its index, which a label's condition on the views cannot use. The track is sought among the reader's own
+-- records, since the pages that a search of the whole catalogue reads would confirm a guess at a hidden id.
+CREATE FUNCTION hushcount_shows(name, text) RETURNS boolean {{as_owner}} AS {{quote}}
+    SELECT NOT {{hides_tracks_from_all}} AND hushcount_unbound($1, false) OR $2 = ANY (ARRAY(
+        SELECT {{item}} FROM hushcount_records($1, false) UNION ALL SELECT {{item}} FROM hushcount_records($1, true))) {{quote}};
+
+{{track_of_hourly}};
+{{track_of_daily}};
+
 GRANT SELECT ON label_daily TO PUBLIC;
 
 INSERT INTO label_values (whole) SELECT true WHERE NOT {{has_others}};

@@ -480,7 +480,9 @@ class ObjectStoreIT {
             drill.awaitWithheld("are copies");
             drill.await("the refusal", () -> drill.readStatus(START) == 401);
             assertThat(drill.run("admin", "token", "list").ok()).contains("ingest");
-            drill.await("the retirement", () -> drill.run("admin", "audit").ok().contains("retire-certificates join secrets"));
+            drill.await(
+                    "the retirement",
+                    () -> drill.run("admin", "audit").ok().contains("retire-certificates join secrets"));
 
             // These folders may as well be a rehearsal's, beside originals that obey the store's marks.
             Set<String> marks = store.names("revoked/");

@@ -250,7 +250,8 @@ class TablesTest {
         List<String> expected = new ArrayList<>();
         records.forEach(record -> expected.add("title|" + record.title()));
         for (String track : tracks) {
-            List.of("latest", "hourly", "daily").forEach(view -> expected.add(view + "|" + track));
+            List.of("latest", "hourly", "daily", "hourly_of", "daily_of")
+                    .forEach(view -> expected.add(view + "|" + track));
             for (String item : own) {
                 expected.add("looked up|" + item + " in " + track);
             }
@@ -263,6 +264,8 @@ class TablesTest {
                         SELECT 'title', title FROM catalogue
                         UNION ALL SELECT 'latest', track FROM latest UNION ALL SELECT 'hourly', track FROM hourly
                         UNION ALL SELECT 'daily', track FROM daily
+                        UNION ALL SELECT 'hourly_of', track FROM generate_series(0, 5) n, hourly_of('t' || n)
+                        UNION ALL SELECT 'daily_of', track FROM generate_series(0, 5) n, daily_of('t' || n)
                         UNION ALL SELECT 'looked up', track || ' ' || region FROM (
                             SELECT DISTINCT track, region FROM label_daily WHERE figure IS NOT NULL) found
                         UNION ALL SELECT DISTINCT 'label', label || ' ' || track FROM label_daily""")).as(role).containsExactlyInAnyOrderElementsOf(expected);
@@ -319,6 +322,7 @@ class TablesTest {
             assertThat(rowsFor("harbour", """
                     SELECT role FROM unnest('{harbour,planner,hushcount}'::name[]) role
                     WHERE EXISTS (SELECT FROM hushcount_latest(role, NULL))
+                        OR EXISTS (SELECT FROM hushcount_daily_of(role, 't2'))
                         OR EXISTS (SELECT FROM hushcount_label_day(role, 'Rival', '2026-03-05Z'))""")).containsExactly("harbour");
 
             String tracks = "SELECT track FROM daily UNION ALL SELECT track FROM catalogue ORDER BY 1";
@@ -412,7 +416,7 @@ class TablesTest {
         source.records = List.of(new Entry("t1", "Listed", "Harbour", "1999"));
         String qualities = """
                 SELECT DISTINCT region, quality, high IS NULL FROM (
-                    SELECT region, quality, high FROM daily
+                    SELECT region, quality, high FROM daily UNION ALL SELECT region, quality, high FROM daily_of('t1')
                     UNION ALL SELECT region, quality, high FROM hourly WHERE hour < '2026-03-06Z'
                     UNION ALL SELECT region, (hushcount_sum(parts)).quality, (hushcount_sum(parts)).high FROM label_daily
                         WHERE region IS NOT NULL GROUP BY region) marked ORDER BY region""";

@@ -9,8 +9,8 @@ import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
 import hushcount.server.view.Cells;
 import hushcount.server.view.LedgerShard;
-import hushcount.server.view.Roster;
 import hushcount.server.view.Progress;
+import hushcount.server.view.Roster;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -89,11 +89,14 @@ public record Fencing(Peers peers, ControllerState state, NodeReports nodeReport
             }
         }
         return mustWait
-                ? Optional.of(Ruling.refused(
-                        suspended.equals(roster.suspended()) ? state : state.withNext(roster.withSuspended(suspended)),
-                        new Refusal(
-                                503,
-                                "The silent nodes may have renewed their leases in their cells, for under a minute. Ask again.")))
+                ? Optional.of(
+                        Ruling.refused(
+                                suspended.equals(roster.suspended())
+                                        ? state
+                                        : state.withNext(roster.withSuspended(suspended)),
+                                new Refusal(
+                                        503,
+                                        "The silent nodes may have renewed their leases in their cells, for under a minute. Ask again.")))
                 : Optional.empty();
     }
 

@@ -188,7 +188,8 @@ public final class Editions {
         }
         return IntStream.range(0, shown.specs().size())
                 .filter(index -> giveDetailsTo(shown.specs().get(index)))
-                .filter(index -> read.stream().anyMatch(day -> isGone(shown.specs().get(index), day)))
+                .filter(index ->
+                        read.stream().anyMatch(day -> isGone(shown.specs().get(index), day)))
                 .boxed()
                 .collect(Collectors.toSet());
     }

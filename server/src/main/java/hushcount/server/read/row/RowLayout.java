@@ -155,8 +155,7 @@ public final class RowLayout {
             figures.putWatch(cells, firstFigureColumn, watchOf.apply(reading));
         }
         IncidentMarks marks = marksByMinute.getOrDefault(reading.minute(), IncidentMarks.NONE);
-        figures.putIncomplete(
-                cells, firstFigureColumn, marks.marksTotalOf(reading), marks.marksChangeOf(reading));
+        figures.putIncomplete(cells, firstFigureColumn, marks.marksTotalOf(reading), marks.marksChangeOf(reading));
         if (minuteColumn >= 0) {
             cells[minuteColumn] = reading.minute();
         }

@@ -3,10 +3,10 @@ package hushcount.server.backup.continuous;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.server.control.PaperCluster;
+import hushcount.server.control.state.ControllerState;
 import hushcount.server.control.state.Revocations;
 import hushcount.server.identity.Role;
 import hushcount.server.identity.Token;
-import hushcount.server.control.state.ControllerState;
 import hushcount.server.peer.AddressBook;
 import hushcount.server.view.Roster;
 import java.io.IOException;
@@ -43,9 +43,12 @@ class RevocationMarksTest {
         marks.record(bucket, before.withNext(retired));
         bucket.put("revoked/join-secrets." + (time.toEpochMilli() + 1) + ".forged", new byte[0]);
 
-        assertThat(marks.retirementForgottenBy(old, bucket, time.plusSeconds(1))).contains(time);
-        assertThat(marks.retirementForgottenBy(retired, bucket, time.plusSeconds(1))).isEmpty();
-        assertThat(marks.retirementForgottenBy(old, bucket, time.minusSeconds(1))).isEmpty();
+        assertThat(marks.retirementForgottenBy(old, bucket, time.plusSeconds(1)))
+                .contains(time);
+        assertThat(marks.retirementForgottenBy(retired, bucket, time.plusSeconds(1)))
+                .isEmpty();
+        assertThat(marks.retirementForgottenBy(old, bucket, time.minusSeconds(1)))
+                .isEmpty();
     }
 
     private void revoke(Token... tokens) throws IOException {
