@@ -283,6 +283,7 @@ final class ControllerLeader {
                 diagnosis.problems(),
                 null,
                 null);
+        status = diagnosis.withAbandonedDay(status);
         return new ShrunkGroups(
                         state().topology(),
                         nodeReports,
