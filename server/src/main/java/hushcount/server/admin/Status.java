@@ -46,7 +46,7 @@ public record Status(
     public static final String NO_BACKUP_WHILE_HALTED = "nothing is backed up until the halt ends";
 
     /** How the problem begins that lasts from {@code abandon-day} until midnight. */
-    public static final String DAY_IS_ABANDONED = "the day is abandoned";
+    public static final String DAY_IS_ABANDONED = "the day was abandoned";
 
     /** Whether all is in place, so that any one node may be stopped next. */
     public boolean settled() {

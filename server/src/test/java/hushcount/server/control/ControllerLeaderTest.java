@@ -269,7 +269,8 @@ class ControllerLeaderTest implements Peers {
         order(new AdminRequest.AbandonDay(LocalDate.parse("2026-03-05")));
         restart();
         assertThat(leadership.status().problems())
-                .contains("the day is abandoned, so events get `retry` until counting resumes at 2026-03-07T00:00:00Z");
+                .contains(
+                        "the day was abandoned, so events get `retry` until counting resumes at 2026-03-07T00:00:00Z");
 
         order(new AdminRequest.SetClock(Instant.parse("2026-03-07T00:00:00Z")));
         assertThat(leadership.status().problems()).noneMatch(problem -> problem.contains("abandoned"));

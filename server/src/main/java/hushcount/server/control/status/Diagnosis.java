@@ -301,7 +301,9 @@ public record Diagnosis(ControllerState state, NodeReports nodeReports) {
     public Status withAbandonedDay(Status status) {
         long resumesMillis = state.topology().origin().notBeforeMillis();
         Instant now = status.clock();
-        return now != null && now.toEpochMilli() < resumesMillis && !state.progress().halted()
+        return now != null
+                        && now.toEpochMilli() < resumesMillis
+                        && !state.progress().halted()
                 ? status.withProblem(Status.DAY_IS_ABANDONED + ", so events get `retry` until counting resumes at "
                         + Instant.ofEpochMilli(resumesMillis))
                 : status;
