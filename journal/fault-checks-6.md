@@ -50,11 +50,19 @@ All shared one very busy machine, so their waits say little.
 | B | 8f465eeb | 55 | 533,000, and 120,000 imported | 4,800 noisy counts, 2,866 rows in PostgreSQL, 851 in Kafka | Held, but for a mistake of the checker's |
 | I | 8f465eeb | 4 | 90,000 | 3,000 noisy counts | Held |
 | C | 8f465eeb | 47 | 5,911,680 | 635,490 | Held |
+| A, on past midnight | 3416896a | 25 | 13,386,560 | 482,432 | Held, but 96,140 refusals looked as if they fitted |
+| A, again to examine those | 3416896a | 26 | 14,367,680 | 499,767 | Held, with 87 such refusals |
+| B | 3416896a | 56 | 584,000, and 120,000 imported | 4,800 noisy counts, 1,138 rows in PostgreSQL, 780 in Kafka | Held |
+| C, with shorter faults | 3416896a | 39 | 4,533,760 | 625,248 | Held, but for a mistake of the checker's |
 
-- **The checkers changed twice after they had flagged something.** B flagged 99 rows whose "at least" has a low end of 0 where the API's is negative. That is how `get` shows them, as the guide promises.
+- **The checkers changed three times after they had flagged something.** B flagged 99 rows whose "at least" has a low end of 0 where the API's is negative. That is how `get` shows them, as the guide promises.
   O flagged every acknowledgement that arrived after `abandon-day` had returned. It now counts those of L1030 apart, and flags those that were sent afterwards.
+  C flagged a release during an outage of the store, while the controller's leader ran 5.0.0, which does not promise that. It now checks this only while every node runs 6.0.0.
+- **The 96,140 refusals are probably one listener's, but their record was not kept.** A has 3,000 points, where short fingerprints may overcharge. A listener who is left a few points short makes
+  every later refusal look as if it fitted, and the heaviest has over 100,000 in a day. Without faults, 22 of 40 listeners who spent everything in one minute were left 2 to 8 points short,
+  and each had over 5,000 such refusals. The checker now counts them up to the points left, and flags more than 0.1%.
 - **A first try of C was stopped unjudged** after three restarts, since its script would not have waited for the rest.
-- **Some values have slack,** where the record cannot tell whether or when an unanswered try counted: 1,442 in A, 10,076 in the two runs of O, and 37,749 in C.
+- **Some values have slack,** where the record cannot tell whether or when an unanswered try counted: on 8f465eeb, 1,442 in A, 10,076 in the two runs of O, and 37,749 in C.
 - **One exporter in B ended by a SIGHUP** as it was resumed after a pause. Its sender was not found. It was started again, and its rows were right.
 
 ## Runs 1 to 6

@@ -1,6 +1,6 @@
 # L1030: an HTTP answer acknowledges events after their day was abandoned
 
-**Found by** [a fault check](../fault-checks-6.md), in which 393 events were answered `counted` up to 4 s after `abandon-day` had returned.
+**Found by** [a fault check](../fault-checks-6.md), in which 393 events were answered `counted` after `abandon-day` had returned.
 
 **How it shows.** Two of five nodes are dead. A request with 500 events goes to the controller's leader, and the order follows a second later.
 The answer comes 4.2 s after the order's, and acknowledges 283 events that are never published. A request that is sent after the order acknowledges none. Each was tried once.
