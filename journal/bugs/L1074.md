@@ -5,7 +5,7 @@
 **Fix.** The order first logs its silent holders as *suspended* in the roster, and answers 503. A node gives no verdict under a view that suspends it, so 35 s later no lease is left, and the order goes through.
 A node's next report ends its suspension, so nothing needs to expire. The field is left out while it is empty, and is never set before the upgrade is finalized.
 
-**Cost.** In cells, which by default begin at 256 nodes, a write-off of silent nodes takes 35 s longer. A new leader starts that wait again.
+**Cost.** In cells, which by default begin at 256 nodes, a write-off of silent nodes takes 35 s longer. A new leader starts that wait again. The command asks for 45 s, so one that is given as soon as the nodes fall silent must be run twice.
 
 | Option that lost | Why |
 |---|---|

@@ -10,3 +10,4 @@ To refuse such brokers would have stopped connectors that work.
 whose first 5 of 100 read records were deleted looks the same as a new one that has lost its first 5. The change also goes unseen if it falls wholly between the look and the commit, or on a broker that keeps the offsets.
 
 **Tests.** `CommitReasonsTest.withoutTopicIdsNoRecordThatIsStillThereIsPassedOver` failed before, and `withoutTopicIdsWhatANewTopicHasDeletedIsReportedToo` is the expected failure. No broker before 2.8 was run.
+With the ids hidden in the connector, two of `ConnectorIT`'s cases of a new topic passed once on a real broker. A third did not: `--until-end` waits for the old end if a shorter topic replaces it before the connector has its partitions. That loses nothing, and is not fixed.

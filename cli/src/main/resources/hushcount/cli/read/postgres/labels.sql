@@ -16,9 +16,16 @@ CREATE INDEX ON label_rows (first_minute);
 CREATE TABLE listed_keys ({{key_columns}});
 CREATE INDEX ON listed_keys ({{item}});
 
+-- As in tables.sql.
+ALTER TABLE labels ENABLE ROW LEVEL SECURITY;
+ALTER TABLE label_days ENABLE ROW LEVEL SECURITY;
+ALTER TABLE label_values ENABLE ROW LEVEL SECURITY;
+ALTER TABLE label_rows ENABLE ROW LEVEL SECURITY;
+ALTER TABLE listed_keys ENABLE ROW LEVEL SECURITY;
+
 -- It has a row for each track, value and day, also where none has been fetched, so that a sum knows what it lacks. For the same
 -- reason each track and day has a row of nulls, which stands for the values that were never listed.
-CREATE VIEW label_grid AS
+CREATE VIEW label_grid WITH (security_invoker) AS
 SELECT *
 FROM (SELECT label, {{item}}, bool_and(embargoed) AS embargoed FROM catalogue_rows JOIN labels USING (label) GROUP BY 1, 2) t
 CROSS JOIN (SELECT whole{{others}} FROM label_values UNION ALL SELECT true{{no_others}} WHERE {{has_others}}) v

@@ -338,6 +338,24 @@ class TablesTest {
     }
 
     @Test
+    void aGrantOfAllTablesGivesNoRow() throws IOException {
+        source.records = List.of(new Entry("t1", "Out", "Rival", "1999"), new Entry("t2", "Not", "Rival", "2027"));
+        try (Exporter exporter = new Exporter(MIDNIGHT - 1, "Rival")) {
+            exporter.walkTo(MIDNIGHT);
+            exporter.finish();
+        }
+        rows("INSERT INTO readers VALUES ('rival', 'Rival'); GRANT SELECT ON ALL TABLES IN SCHEMA " + schema
+                + " TO stranger");
+
+        assertThat(rows("SELECT tablename FROM pg_tables WHERE schemaname = current_schema() AND NOT rowsecurity"))
+                .isEmpty();
+        assertThat(rows("SELECT table_name FROM information_schema.tables WHERE table_schema = current_schema()"))
+                .contains("daily_rows", "label_grid")
+                .allSatisfy(table -> assertThat(rowsFor("stranger", "SELECT 1 FROM " + table))
+                        .isEmpty());
+    }
+
+    @Test
     void anEmbargoFollowsTheClustersMinuteBothWays() {
         source.records = List.of(new Entry("t1", "New", "Harbour", "2026-03-06"));
         try (Exporter exporter = new Exporter(MIDNIGHT)) {
