@@ -87,7 +87,7 @@ public final class QuestionsBenchmark implements Callable<Integer> {
     @Option(names = "--events-per-listener", description = "Another mean shows what a stale table of kept shares does.")
     private double eventsPerListener = Shape.TIDEWELL_FANS.eventsPerListener();
 
-    @Option(names = "--shape", description = "So do the other habits of tidewell.")
+    @Option(names = "--shape", description = "So does the other taste of fans. The other shapes have no artists.")
     private String shapeName = "tidewell-fans";
 
     @Override
