@@ -40,6 +40,17 @@ The load rose to 30 million 80 s after the return, when shards were already down
 
 Both runs together took 171 core-hours.
 
+**What was tried for the return.** The shuffle's simulation had 36 nodes in cells of nine, and a zone without ledgers cut off for 35 s. A returning node received eight times the rows that it lacked.
+
+| Option | Outcome |
+|---|---|
+| Deliveries of 2 MiB in place of 8 | Kept. By arithmetic it takes two fifths off the worst heap, which is not enough alone. |
+| A relay fetches from a source that is down only for those who asked | 36 MB became 26. Dropped: the guess behind it was wrong, since one zone of a cell already wants all of that cell's rows. |
+| **An ask that went to all copies gets a short piece** | Kept. With pieces of a tenth of the backlog, as on the real machines, 66 MB became 24 at twice that load, and the first burst 49 became 11. |
+
+**A third question, written before the run.** With these mends, and [clients that cannot run ahead](bugs/H1112.md), does the zone's return cost at most 10 s, and does goodput hold at 15 and 30 million, with right counts?
+Both collapses fed on hundreds of uneven machines, so it takes the same cluster, once, for ten minutes.
+
 ## A tenth of Tidewell's day
 
 **The question, written before the run.** Does a tenth of the day under `examples/tidewell.toml` get through a lost machine, a cut zone and a power cut
