@@ -1,7 +1,7 @@
 # 6.0.0 at scale
 
 Servers are virtual machines with 4 GiB a core and about 24 GB of free disk, in three zones, with TLS and real noise. Their speeds differ up to
-twofold, and their network runs through tunnels on their own cores. Each run first passed in small, with the same scripts, on one machine.
+twofold, and their network runs through tunnels on their own cores. The fleet and both days first passed in small, with the same scripts, on one machine. Those trials had kills, and no cut zone.
 
 ## Goodput on 258 one-core servers
 
@@ -59,7 +59,47 @@ Its files take about 700 GB, which one machine does not have. With 24 GB each, 4
 The 11 billion events cost about the same core-hours on any number, and must pass within an hour, so there are 108 of two cores, as for 4.0.0.
 Those machines can drop unsynced writes only on a disk of 8 GiB, so nine more run a two-hundredth of the day through real power losses.
 
+**Every check passed, and the power cut missed its aim** (39d8de3c, once). The 10.7 billion events, the archive and the next midnight took 55 minutes.
+
+| | Measured | Aim |
+|---|---|---|
+| Counted; turned `late`; without a verdict | 65.7%; none; none | 65%; none; none |
+| Values that agreed with the acknowledgements; read again unchanged, also after the next midnight | 21,510; 233,024 | All |
+| Longest wait when a machine was destroyed, at 10:28 | 1.5 s | 5 s |
+| The same when all lost power, at 19:34 | **31 s** | 20 s |
+| The same when a zone was cut off for a minute, at 21:41; when it came back | 3.4 s; 6.6 s | 10 s |
+| Useful share, with a standard error of 0.8 | 36.2% | |
+| Memory for led listeners and all counters; `plan`'s, with `--keys 30M` | 42 GB; **80** | Within a fifth |
+| Disk at its fullest; `plan`'s, less its 400 retained days | 509 GB; **about 1,250** | Within a fifth |
+| Processor time of the servers for an event | 22 µs | |
+
+- The faults struck at 2.5 million events a second. Otherwise 4.2 million were offered, and the cluster took 1.5 to 4.5, with waits of up to 37 s in the producers' queues.
+  The median server was half idle or more, and the pace was set by a few whose hosts took 50 to 74% of their time. One of those was destroyed at 02:50, under saturation, and three were drained at 15:00.
+- The conductor went on asking a drained node for two minutes, which is the report's worst lag of 125 s. Apart from that it was 21 s, in the power cut.
+- That power cut emptied the page cache, but lost no unsynced write. Only the main key's counts were checked.
+- **The whole would need about 300 machines of one core and 4 GiB,** by arithmetic: 260 for memory with a zone lost, 255 for disks of which 20 GB may be used, and 225 to 320 for the spike at this run's 14,000 to 20,000 events a second a core.
+- **`plan` is twice too high for these settings, and was not mended.** Its model gives every rollup all of a listener's events, although only 2% are saves. That is the likely cause, and was not tested. Self-set caps use the same model.
+
+**Through real power losses,** nine such servers took a two-hundredth of the day, 537 million events at 350,000 a second, and all lost their unsynced writes three times. Every check passed.
+The waits were **21 s** at 13:20 and **24 s** at midnight. The first loss, at 08:10, also emptied the nodes' copied files ([H1052](bugs/H1052.md)), and cost 96 s with the repair by hand.
+
 ## A tenth of the global day
 
 **The question, written before the run.** What memory, disk and processor time do 25 million light listeners take, so would 250 million fit twelve servers
 of 8 cores and 64 GiB, and does `plan` foresee it? The files take about 150 GB, which the shared machine cannot spare, so twelve small servers hold them.
+
+**Every check passed** (39d8de3c, once), on twelve servers of two cores at 900,000 events a second, which is twice a tenth of the spike. There were no faults, no rollups and no catalogue.
+**The shape's catalogue does not fit:** the limit is about 12 million records, so its labels cannot be counted from one.
+
+| | The tenth | `plan` | `plan --keys 74M` | The whole, as ten times the tenth |
+|---|---|---|---|---|
+| Events; listeners who sent any; keys | 1.57 billion; 21.4 million; 74 million | 200 million keys | | |
+| Memory for led listeners and all counters | 31 GB | **41** | 30 | 310 GB |
+| Disk at its fullest, without retained days | 216 GB | 254 | 237 | 2.2 TB |
+| Cores for the peak | 11 were busy, of 24 | **23** | **23** | 54 busy in the spike |
+
+- **The whole would fit twelve servers of 8 cores and 64 GiB while all are up,** with disks of 180 GB and more. They give 447 GB to listeners and counters. Without a zone, the leads would need 433 GB of that, and 54 of the 64 cores left, so nothing is to spare. `plan` asks for 18.
+- `plan`'s memory is within a fifth once it is told the keys. Its cores allow for the slowest machine, and agree with the saturated runs above, so no constant was changed.
+- 86% of the events counted, and the useful share was 37.5% ± 0.8. The longest wait was 10.9 s.
+- **A track with 1,000 plays a day has its week within 10% in about 76 to 90% of cases, by `estimate`, and in 25 to 34% by `count`.** No week was run. A second pass over the generator gave the raw counts of the 3,883 tracks with 900 to 1,100 plays in the largest region.
+  Their published estimates at 23:59, of all their events, had no bias and a deviation of 16%, of which the noise explains 14.6. The range takes seven such days as normal errors, with what the noise does not explain either the same each day or independent. Only 1% of these tracks were listed, so they must be looked up.
