@@ -4,6 +4,7 @@ import static hushcount.server.ledger.Fixtures.DAY;
 import static hushcount.server.ledger.Fixtures.NOON;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.env.Urgency;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Caps;
 import hushcount.server.ledger.Fixtures.Event;
@@ -38,10 +39,16 @@ class StarvedUpkeepTest {
     @Test
     void aCopyThatNoLeaderSlowsDownForBuildsNoEndlessDebt() {
         try (var shard = new LoneMachine(directory, Fixtures.origin(NOON, 0), _ -> {})) {
+            Urgency.BULK.adopt();
             while (shard.machine.diskBytes() == 0) {
                 send(shard);
                 assertThat(shard.machine.backlog(0).filesPressure()).isLessThan(2.5);
             }
+            assertThat(Thread.currentThread().getPriority())
+                    .as("the rank in which it kept the other shards from their upkeep")
+                    .isEqualTo(Urgency.VERDICT.priority());
+        } finally {
+            Urgency.BULK.adopt();
         }
     }
 
