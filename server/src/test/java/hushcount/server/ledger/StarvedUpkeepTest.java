@@ -39,16 +39,13 @@ class StarvedUpkeepTest {
     @Test
     void aCopyThatNoLeaderSlowsDownForBuildsNoEndlessDebt() {
         try (var shard = new LoneMachine(directory, Fixtures.origin(NOON, 0), _ -> {})) {
-            Urgency.BULK.adopt();
             while (shard.machine.diskBytes() == 0) {
                 send(shard);
                 assertThat(shard.machine.backlog(0).filesPressure()).isLessThan(2.5);
             }
-            assertThat(Thread.currentThread().getPriority())
+            assertThat(shard.highestPriority.get())
                     .as("the rank in which it kept the other shards from their upkeep")
                     .isEqualTo(Urgency.VERDICT.priority());
-        } finally {
-            Urgency.BULK.adopt();
         }
     }
 
