@@ -92,7 +92,7 @@ def run(
 
 for producers, rate in (4, 300_000), (12, 300_000), (36, 300_000), (48, 50_000), (200, 300_000), (1000, 300_000):
     print(f"{producers} producers, {rate} events a second")
-    for rule in "released", "floor", "once", "once half", "once step1024", "once half step1024", "once even", "once queue":
+    for rule in "released", "floor", "once", "once half", "once step1024", "once even", "once queue":
         runs = [run(rule, producers, rate, seed) for seed in range(5)]
         shares = [events / statistics.mean(done) for done, _ in runs for events in done]
         after = statistics.mean(sum(run(rule, producers, rate, seed, 3, 3)[0]) for seed in range(5)) / 3 / rate
