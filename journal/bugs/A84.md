@@ -22,7 +22,8 @@ followers' checks of its own in the ledger, which was being rebuilt at the time.
 | `--shape fans`: another catalogue and taste, the same events | 98.7% (172) | 94.0% (10) | 100% (21) | 100% (34) |
 | `--events-per-listener 3100`: 23% more, which the factor of 1.25 lets pass | 91.2% (215) | 92.2% (19) | **69.0%** (29) | 100% (50) |
 
-So heavier listening within that factor is a second way to miss: the large artists read 5.7% low at the median. Unlike a change of habits, it shows in the day's events, so the interval could widen with their ratio to the table's.
-That was found after the last change to 6.0.0's code, and is not built.
+So heavier listening within that factor is a second way to miss: the large artists read 5.7% low at the median. Unlike a change of habits, it shows in the day's events.
+So under estimator 6 the interval allows for the caps having refused all events that the day has more, or all that it lacks. The second run then read 97.7, 100, 100 and 100%.
+The benchmark is given the true ratio of events, where the product estimates it. The price is an interval that is up to a quarter wider on one side, also where only the audience grew.
 
-**Tests.** `DailyEstimatorTest.anIntervalHoldsOnceListenersStayWithOneArtist` is expected to fail. The fix has `CatalogueRollupsIT.keptSharesOfADayWithTwiceTheEventsGiveNoEstimateJustAsNoneDo`.
+**Tests.** `DailyEstimatorTest.anIntervalHoldsOnceListenersStayWithOneArtist` is expected to fail. The fixes have `anIntervalHoldsWhereTheCapsTookAllOfADaysChange` there, and `CatalogueRollupsIT.keptSharesOfADayWithTwiceTheEventsGiveNoEstimateJustAsNoneDo`.
