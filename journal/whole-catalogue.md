@@ -74,12 +74,13 @@ These are second days of 10 million listeners at 8f465eeb, from `bench/run listi
 | `playlists`, seed 2 | 26.1 (77.7) | 27 | 16.6, 16.4 | 99.0%, 96.7% | 7.5 | 117, 137 |
 | `casual`, seed 2 | 22.3 (76.3) | 24.5 | 16.2, 17.8 | 99.1%, 96.2% | 7.2 | Not recorded, 120 |
 | `fans`, seed 3 | 23.7 (76.7) | 24.5 | 13.3, 13.3 | 98.1%, 97.2% | 6.7 | 119, 141 |
+| `hits`, seed 2 | 41.8 (79.0) | | Not measured, 28.7 | 99.1%, 96.9% | 7.3 | Not measured, 137 |
 | `light`, seed 2 | 25.4 (79.1) | | Not measured, 20.7 | 99.0%, 96.3% | 5.3 | Not measured, 99 |
 
 `tidewell`'s third day reads 39.0 (74.1) with a `count` of 16.8, where 38.9 (75) and 16.2 were recorded. That is one run of `bench/run accuracy --parts tidewell` on seed 2, which errs low.
 
 The figures of 5.0.0 are the earlier ones, and were not run again. So the guard on hits is checked for the median of twelve, and not for each.
-The shapes `hits` and `niches`, and the look-ups' time on a real catalogue, have not been measured.
+The shape `niches`, and the look-ups' time on a real catalogue, have not been measured.
 
 ### Fewer points for `casual`
 
