@@ -67,7 +67,7 @@ C's faults lasted up to 18 s on 8f465eeb, and up to 10 s afterwards, so that it 
 - **The checkers changed four times after they had flagged something.** B flagged 99 rows whose "at least" has a low end of 0 where the API's is negative. That is how `get` shows them, as the guide promises.
   O flagged every acknowledgement that arrived after `abandon-day` had returned. That was loosened, and put back before the last run, once L1030 was mended.
   C flagged a release during an outage of the store, while the controller's leader ran 5.0.0, which does not promise that. It now checks this only while every node runs 6.0.0.
-  The last C flagged releases in the second of two outages that overlapped. The first saw none, and its end had brought the store back. Outages now take turns.
+  The last C flagged releases in the second of two outages that overlapped. The first saw none, and its end had brought the store back. Outages now take turns, and a short run on that commit, with five of them and two kills of all nodes, flagged nothing.
 - **The 96,140 refusals are probably one listener's, but their record was not kept.** A has 3,000 points, where short fingerprints may overcharge. A listener who is left a few points short makes
   every later refusal look as if it fitted, and the heaviest has over 100,000 in a day. Without faults, 22 of 40 listeners who spent everything in one minute were left 2 to 8 points short,
   and each had over 5,000 such refusals. The checker now counts them up to the points left, and flags more than 0.1%.
