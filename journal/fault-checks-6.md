@@ -61,13 +61,13 @@ All shared one very busy machine, so their waits say little.
 | I | **18130656** | 4 | 90,000 | 3,000 noisy counts | Held |
 | C, with shorter faults | **18130656** | 31 | 5,124,800 | 600,901 | Held, but for a mistake of the checker's |
 
-18130656 is the round's last change to the product. Its six runs ran side by side, at a load of about 175, and the longest wait for a verdict was 89 s, in D.
+After 18130656, only the intervals of daily rollups changed ([A84](bugs/A84.md)). Its six runs ran side by side, at a load of about 175, and the longest wait for a verdict was 89 s, in D.
 C's faults lasted up to 18 s on 8f465eeb, and up to 10 s afterwards, so that it would end in time. The times decide which node a fault hits, so no two runs had quite the same faults.
 
 - **The checkers changed four times after they had flagged something.** B flagged 99 rows whose "at least" has a low end of 0 where the API's is negative. That is how `get` shows them, as the guide promises.
   O flagged every acknowledgement that arrived after `abandon-day` had returned. That was loosened, and put back before the last run, once L1030 was mended.
   C flagged a release during an outage of the store, while the controller's leader ran 5.0.0, which does not promise that. It now checks this only while every node runs 6.0.0.
-  The last C flagged releases in the second of two outages that overlapped. The first saw none, and its end had brought the store back. Outages now take turns, and a short run on that commit, with five of them and two kills of all nodes, flagged nothing.
+  The last C flagged releases in the second of two outages that overlapped. The first saw none, and its end had brought the store back. Outages now take turns, and a short run on that commit, with five of them and two kills of all nodes, flagged nothing. Another model confirmed that cause from the log, and found the check as strict.
 - **The 96,140 refusals are probably one listener's, but their record was not kept.** A has 3,000 points, where short fingerprints may overcharge. A listener who is left a few points short makes
   every later refusal look as if it fitted, and the heaviest has over 100,000 in a day. Without faults, 22 of 40 listeners who spent everything in one minute were left 2 to 8 points short,
   and each had over 5,000 such refusals. The checker now counts them up to the points left, and flags more than 0.1%.

@@ -68,7 +68,7 @@ The simulation's classes are not divided by seed: "a tenth of the seeds split" w
 **The aim of ten minutes is missed by half.** The cores were about 70% busy, so even perfect packing would take 15 minutes. The work itself has to shrink: the planted bugs take 1,500 CPU-seconds, the fault
 checker 2,500, the simulation's seeds 1,800 and `WithholdingIT` 1,400. Packing tighter was not tried, since the tests run real elections. A later run (3416896a) passed 4,732 tests in 1,130 s and 26,200 CPU-seconds.
 
-The watchdog ended a test that hung on purpose, with the threads of both its JVMs, and left no process. Plain `bin/test` has not run on two cores or without root.
+The watchdog ended a test that hung on purpose, with the threads of both its JVMs, and left no process. `bin/test --quick` passed in a fresh clone of 3416896a without root, on two cores that other work shared: 3,633 tests in 46 minutes and 3,029 CPU-seconds. It has not been timed on 32 cores, and plain `bin/test` has not run on two cores or without root.
 
 ## Working with the queue
 
