@@ -51,6 +51,25 @@ Both runs together took 171 core-hours.
 **A third question, written before the run.** With these mends, and [clients that cannot run ahead](bugs/H1112.md), does the zone's return cost at most 10 s, and does goodput hold at 15 and 30 million, with right counts?
 Both collapses fed on hundreds of uneven machines, so it takes the same cluster, once, for ten minutes.
 
+**Nothing collapsed and no node died, but the aims for waits are missed** (f7b740f8, once, on other machines than the first two runs). The ack times count from when an event was due, so they include the producers' queues.
+
+| Offered, millions a second | Goodput | Ack p50; p99, s | The probe's longest wait, s | Lag until a chart, s |
+|---|---|---|---|---|
+| 4.5, the first minute | 4.5 | 0.58; 1.62 | 2.0 | 1.2 |
+| 8, with a kill | 8.0 | 0.58; 1.21 | 1.3, and 0.7 at the kill | 0.8 |
+| 8, a zone is cut off for 35 s and comes back | 7.1 | 0.62; 6.6 | 3.5 at the cut, **14.5** at the return | 7.5 |
+| 8, the next two minutes | 8.9, 8.0 | 4.4; 25, then 0.66; 1.48 | 10.4, 2.0 | 0.9, 0.8 |
+| 15, two minutes | 13.8, 14.6 | 3.7 to 6.3; **11 to 16** | 7.0, 5.8 | 2.0, 0.9 |
+| 30, three minutes | 14.7, 18.4, 16.6 | 18 to 77; 42 to 111 | 11, 25, 33 | 2.1, 3.3, 4.3 |
+
+- **No rate was held within 1 s,** where the aim is 15 million and 4.0.0 held 4.5. The rate of 4.5 million was offered only in the cold first minute.
+- Offered 30 million, goodput averaged 16.6, which is 90% of its best minute and more than at 15. The worst minute had 80%. The median server was still two fifths idle, so the slowest set the rate.
+- The kill and the cut met their aims of 3 and 10 s, at about half of the peak. **The zone's return did not,** and its backlog took a minute to clear. No fault struck under overload.
+- **The check of counts is loose, and the report lists a problem.** The producers stopped with 826 million events unanswered, beside 7.4 billion that were counted. The 20,010 values checked were within what that allows, and read the same again. An even loss of 1.6% would have shown.
+- Shards still split under overload, and 53 were moving at the end. The first run's deaths began two minutes into its overload, and this one had three. A longer one has not been tried.
+
+All runs of this entry took 535 core-hours.
+
 ## A tenth of Tidewell's day
 
 **The question, written before the run.** Does a tenth of the day under `examples/tidewell.toml` get through a lost machine, a cut zone and a power cut
