@@ -9,4 +9,6 @@ A counter that is late or cut off asks all copies of every ledger, so each backl
 
 **Fix.** A delivery takes streams until it has a 2,048th of the node's memory, from 2 to 8 MiB. An ask that has gone to all copies gets only its part of 2 MiB of the outbox, and the rest is asked of one.
 
+**What is left.** The pieces are smaller, but nothing bounds their sum over all links. No node died in one later run, with a zone's return and three minutes of overload.
+
 **Test.** `HeldCreditsTest`, `FeedServerTest.aPatientAskGetsOnlyTheStartOfABacklog`.
