@@ -131,19 +131,16 @@ public final class QuestionsBenchmark implements Callable<Integer> {
                         "album_saves",
                         new Question(publisher, sample.albums, RELEASE_MINUTE + RollupSample.MINUTES_OF_SAVES - 1, 1)
                                 .about(ALBUM_SAVES, sample.albumSaves));
-        double changeOfEvents = eventsPerListener / Shape.TIDEWELL_FANS.eventsPerListener();
         Weeks artists = new Weeks(
                 calibration,
                 publisher,
                 sample.artists,
-                week.stream().map(day -> day.byArtist).toList(),
-                changeOfEvents);
+                week.stream().map(day -> day.byArtist).toList());
         Weeks labels = new Weeks(
                 calibration,
                 publisher,
                 sample.labels,
-                week.stream().map(day -> day.byLabel).toList(),
-                changeOfEvents);
+                week.stream().map(day -> day.byLabel).toList());
         double giant = GIANT_EVENTS * listeners;
         figures.put(
                         "artist_week",
