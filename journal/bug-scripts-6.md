@@ -31,7 +31,7 @@ The scripts ran again on later commits, with the mended copies. Controls were no
 | `3416896a` | Ledgers, stress, replication, clients, leads, growth, the runbook and upgrades | 110 of 110 |
 | `f7b740f8` | All the others, and two about Kafka's topics again | 90 of 91. `year-of-many-keys-always-503` was stopped before its verdict. |
 
-No script has run on a commit after `f7b740f8`. `tracks-with-many-artists-end-the-nodes` passes even if every request gets 503, so its copy now also resends: all 300,000 events were acknowledged in 88 s.
+Only the SQL of the PostgreSQL export has changed since `f7b740f8`. `tracks-with-many-artists-end-the-nodes` passes even if every request gets 503, so its copy now also resends: all 300,000 events were acknowledged in 88 s.
 
 ## Noticed on the way
 

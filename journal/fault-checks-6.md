@@ -61,7 +61,7 @@ All shared one very busy machine, so their waits say little.
 | I | **18130656** | 4 | 90,000 | 3,000 noisy counts | Held |
 | C, with shorter faults | **18130656** | 31 | 5,124,800 | 600,901 | Held, but for a mistake of the checker's |
 
-After 18130656, only the intervals of daily rollups changed ([A84](bugs/A84.md)). Its six runs ran side by side, at a load of about 175, and the longest wait for a verdict was 89 s, in D.
+18130656 is the round's last change to the product. Its six runs ran side by side, at a load of about 175, and the longest wait for a verdict was 89 s, in D.
 C's faults lasted up to 18 s on 8f465eeb, and up to 10 s afterwards, so that it would end in time. The times decide which node a fault hits, so no two runs had quite the same faults.
 
 - **The checkers changed four times after they had flagged something.** B flagged 99 rows whose "at least" has a low end of 0 where the API's is negative. That is how `get` shows them, as the guide promises.

@@ -23,7 +23,8 @@ followers' checks of its own in the ledger, which was being rebuilt at the time.
 | `--events-per-listener 3100`: 23% more, which the factor of 1.25 lets pass | 91.2% (215) | 92.2% (19) | **69.0%** (29) | 100% (50) |
 
 So heavier listening within that factor is a second way to miss: the large artists read 5.7% low at the median. Unlike a change of habits, it shows in the day's events.
-So under estimator 6 the interval allows for the caps having refused all events that the day has more, or all that it lacks. The second run then read 97.7, 100, 100 and 100%.
-The benchmark is given the true ratio of events, where the product estimates it. The price is an interval that is up to a quarter wider on one side, also where only the audience grew.
+One change let the interval allow for the caps having refused all events that the day has more, or all that it lacks. The second run then read 97.7, 100, 100 and 100%, though it was given the true ratio of events.
+**That change (6910cc36) was taken back.** The product estimates the ratio from a random sample, so a day just like the measured one was widened too, by 3% in one run, and `CatalogueRollupsIT` came to depend on its secret.
+Widening only the upper end, or only by what the estimate's own interval cannot explain, has not been tried.
 
-**Tests.** `DailyEstimatorTest.anIntervalHoldsOnceListenersStayWithOneArtist` is expected to fail. The fixes have `anIntervalHoldsWhereTheCapsTookAllOfADaysChange` there, and `CatalogueRollupsIT.keptSharesOfADayWithTwiceTheEventsGiveNoEstimateJustAsNoneDo`.
+**Tests.** `DailyEstimatorTest.anIntervalHoldsOnceListenersStayWithOneArtist` is expected to fail. The fix has `CatalogueRollupsIT.keptSharesOfADayWithTwiceTheEventsGiveNoEstimateJustAsNoneDo`.
