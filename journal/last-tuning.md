@@ -84,3 +84,34 @@ Light listeners at 1.5 million were not tried for ten minutes, since their files
 
 The rate is what one disk holds beside three brokers. Fixed costs weigh more there than at 1.5 million, which favours both ratios. The earlier 0.5 for Kafka compared unequal rates.
 The cause of the lag of 3.9 s was not found. One more run of Kafka, with a profiler attached to its connectors, ended in an error whose message was not kept.
+
+## The final runs
+
+`bench/run peer --minutes 1` on a fresh 32-core AMD EPYC virtual machine with one disk, with 1.5 million events a second offered. 6.0.0 (18130656), 5.0.0 (be3492ed, with the same benchmark code)
+and the first baseline (680604e, with its own) took turns, three times each. Flink ran once for each load, between them. All passed their checks. The machine's memory had been touched beforehand, and its host had other tenants.
+
+| Listeners | Program | Thousand events per CPU-second | Taken, millions a second | Ack p99, s | Worst lag, s | Bytes written an event | Memory, GiB |
+|---|---|---|---|---|---|---|---|
+| Light | 6.0.0 | 287, 267, 253 | **1.37, 1.43, 1.32** | **6.9, 6.7, 11** | **0.94, 1.1, 1.2** | 359 to 378 | 18 to 19 |
+| | 5.0.0 | 238, 237, 219 | 1.38, 1.30, 1.18 | 6.8, 8.6, 15 | 0.76, 0.89, 2.6 | 376 to 391 | 20 to 23 |
+| | Baseline | 158, 148, 129 | 1.25, 1.29, 1.20 | 11, 7.5, 15 | 0.95, 0.57, 0.91 | | 18 to 22 |
+| | Flink | 308 | 1.50 | 0.44 | 0.44 | | 20 |
+| Heavy | 6.0.0 | 420, 414, 395 | 1.50 | **2.9, 1.6, 2.1** | 0.38, 0.30, 0.29 | 245 to 262 | 7 to 9 |
+| | 5.0.0 | 384, 424, 345 | 1.50, 1.50, 1.47 | 0.42, 0.62, 1.9 | 0.39, 0.29, 0.69 | 256 to 262 | 6 to 7 |
+| | Flink | 668 | 1.50 | 0.03 | 0.10 | | 13 |
+
+| By the medians | 6.0.0 | 5.0.0 | Target |
+|---|---|---|---|
+| Events per CPU-second over Flink's, light | **0.87** | 0.77 | 2.0 |
+| The same, heavy | **0.62** | 0.57 | 1.1 |
+| The same over the baseline's, light | 1.80 | 1.60 | |
+| Ack p99, light and heavy | **6.9 s, 2.1 s** | 8.6 s, 0.62 s | 0.3 s |
+| Worst lag, light and heavy | **1.1 s**, 0.30 s | 0.89 s, 0.39 s | 0.4 s |
+| Bytes written for a light event | **364** | 385 | 220 |
+
+**With light listeners 6.0.0 does 1.13 times as much for a CPU-second as 5.0.0. With heavy ones it does 1.08 times as much, which is within the runs' spread, and its slowest 1% waited longer in all three rounds.**
+That cause was not found; 6.0.0 always ran first. It is behind Flink with both loads, and one shared disk does not hold the light rate. One minute understates the waits, since the backlog goes on growing.
+The check of counts would have seen an even loss of 1 to 3% with light listeners, and of 12 to 27% with heavy ones.
+
+With the default caps and three rollups, at 250,000 a second on the machine of the HTTP runs, 3416896a made 100, 93 and 103 thousand events per CPU-second, in turn with 93, 79 and 87 for 5.0.0.
+Both wrote 1,200 to 1,350 bytes an event. The ack p99 was 0.30, 0.39 and 0.40 s, against 0.24, 0.31 and 0.32.
