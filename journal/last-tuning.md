@@ -115,3 +115,28 @@ The check of counts would have seen an even loss of 1 to 3% with light listeners
 
 With the default caps and three rollups, at 250,000 a second on the machine of the HTTP runs, 3416896a made 100, 93 and 103 thousand events per CPU-second, in turn with 93, 79 and 87 for 5.0.0.
 Both wrote 1,200 to 1,350 bytes an event. The ack p99 was 0.30, 0.39 and 0.40 s, against 0.24, 0.31 and 0.32.
+
+## The runs of two minutes, before these changes
+
+`bench/run peer --minutes 2` on a fresh 32-core AMD EPYC virtual machine with one disk, with 1.5 million events a second offered. [Running the benchmarks](../bench/README.md#beside-flink) has the method.
+6.0.0 (66992f18), 5.0.0 (be3492ed, with the same benchmark code) and Flink took turns, three times each. All passed their checks. The machine's memory had been touched beforehand, and its host had other tenants.
+
+| Listeners | Program | Thousand events per CPU-second | Taken, millions a second | Ack p99, s | Worst lag, s | Bytes written an event | Memory, GiB |
+|---|---|---|---|---|---|---|---|
+| Light | 6.0.0 | 275, 268, 281 | **1.37, 1.32, 1.32** | **12, 12, 18** | **0.71, 0.98, 0.52** | 381 to 402 | 26 to 30 |
+| | 5.0.0 | 222, 219, 203 | 1.20, 1.22, 1.16 | 22, 25, 22 | 1.1, 1.5, 1.3 | 404 to 422 | 29 to 31 |
+| | Flink | 306, 301, 309 | 1.50 | 0.29, 0.28, 0.26 | 0.41, 0.54, 0.38 | | 30 |
+| Heavy | 6.0.0 | 423, 449, 436 | 1.50 | **2.2, 0.74, 1.1** | 0.32, 0.36, **0.54** | 228 to 231 | 9 |
+| | 5.0.0 | 400, 409, 414 | 1.50 | 2.6, 0.89, 1.4 | 1.5, 0.42, 0.34 | 224 to 233 | 8 to 11 |
+| | Flink | 616, 567, 558 | 1.50 | 0.04, 0.08, 0.07 | 0.14, 0.15, 0.26 | | 14 to 15 |
+
+**By the medians, 6.0.0 does 1.26 times as much for a CPU-second as 5.0.0 with light listeners, and 1.07 times with heavy ones. It is behind Flink with both, and one shared disk does not hold the light rate.**
+That disk sustains 350 to 490 MB a second in its slow phases, and the three nodes need 600. With their files in memory, a run of two minutes at 8d860a3a held 1.50 million, with an ack p99 of 0.29 s. So did 5.0.0, with 0.33 s.
+
+| By the medians | 6.0.0 | 5.0.0 | Target |
+|---|---|---|---|
+| Events per CPU-second over Flink's, light | **0.90** | 0.72 | 2.0 |
+| The same, heavy | **0.77** | 0.72 | 1.1 |
+| Ack p99, light and heavy | **12 s, 1.1 s** | 22 s, 1.4 s | 0.3 s |
+| Worst lag, light and heavy | **0.71 s**, 0.36 s | 1.3 s, 0.42 s | 0.4 s |
+| Bytes written for a light event | **399** | 418 | 220 |

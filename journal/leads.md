@@ -12,6 +12,7 @@ From models that tested or fixed 3.0.0. None is shown to be a bug, unless it say
 - A look-up reads up to 15 delay keys a group, where it read 6. `LargeReadIT` once passed its limit of processor time by 3%; its margin since the mend is unknown.
 - A leader that is only somewhat slow keeps its large shards, and sets the cluster's rate under overload.
 - After a kill of all nodes, the controller's first election took one more term than on 5.0.0, and about 2 s more, in three runs of three. A restarted preferred leader can win its shard cold while the survivor is warm.
+- With heavy listeners, the ack p99 was worse than 5.0.0's in three rounds of three, and with rollups too ([last-tuning.md](last-tuning.md)).
 - Leads passing round among nodes with full disks were mended by a unit test alone.
 - `plan` probably gives every rollup all of a listener's events, and self-set caps use the same model ([scale-6.md](scale-6.md)).
 - A Java client with both a node's URL and a proxy's reconnects whenever a route comes from the other kind.
