@@ -88,6 +88,7 @@ bug of the last round of testing: who found it, its cause, the fix and the test.
 | Speed | [baseline.md](baseline.md) | The first commit that did the whole job, and its figures |
 | | [speed-benchmarks.md](speed-benchmarks.md) | Checking noisy counts under load, and a fair comparison with Flink |
 | | [where-the-time-goes.md](where-the-time-goes.md) | Twelve servers at full rate: what they do, what they wait for, and the limit |
+| | [last-tuning.md](last-tuning.md) | Tuning that gained nothing, and runs of ten minutes |
 | | [full-pipeline.md](full-pipeline.md) | Speed without a new ledger, and what stands in the way of twice Flink |
 | | [hot-path.md](hot-path.md) | What tuning gained, and the target that it missed |
 | | [transport.md](transport.md) | What a Raft group costs, and sharing threads, packets and beats between groups |
@@ -117,6 +118,10 @@ bug of the last round of testing: who found it, its cause, the fix and the test.
 | | [design-review.md](design-review.md) | Repeated logic, dead code, and the manual against the program |
 | | [leaks-review.md](leaks-review.md) | A check of the mended wrong answers and leaks, and of two loosened tests |
 | | [layout.md](layout.md) | Modules, packages, and the classes that were renamed |
+| | [scale-6.md](scale-6.md) | 6.0.0 on 258 servers, and tenths of two days |
+| | [bug-scripts-6.md](bug-scripts-6.md) | The scripts of earlier bugs, run on 6.0.0 |
+| | [manual-6.md](manual-6.md) | Shortening the manual, and a newcomer's reading of it |
+| | [results-of-4.0.0.md](results-of-4.0.0.md) | The figures of 4.0.0 |
 | | [fault-checks-6.md](fault-checks-6.md) | Recorded runs of 6.0.0 under faults, checked against the promises |
 | | [test-queue.md](test-queue.md) | Running the tests of all modules from one queue |
 | | [runs-of-1.0.0.md](runs-of-1.0.0.md) | The figures of the first release, on one machine and on many |

@@ -72,7 +72,7 @@ same verdicts and digests. The limit of 10 GB for a table is gone, so a format-1
 
 ## Memory
 
-`bench/run listeners` has [the figures](../docs/results.md#a-listeners-state). The aim for spaced repeats is met. That for the n² rule is
+`bench/run listeners` has [the figures](results-of-4.0.0.md#a-listeners-state). The aim for spaced repeats is met. That for the n² rule is
 met as a mean over the day, and missed by 9% at the peak of the daily rhythm, where ids take 1.9 KB and filters 3.0.
 
 | Change | Gain by itself |

@@ -71,4 +71,4 @@ Under n² charges a count for each key would do in place of its plays, which sho
 
 ## Exact charges
 
-They were better than spaced ones in [every column that was measured](../docs/results.md#exact-charges), by little on ordinary days, and are the default. [prices-by-key.md](prices-by-key.md#solved-prices) has the choice of `per_key`.
+They were better than spaced ones in [every column that was measured](results-of-4.0.0.md#exact-charges), by little on ordinary days, and are the default. [prices-by-key.md](prices-by-key.md#solved-prices) has the choice of `per_key`.

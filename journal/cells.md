@@ -4,7 +4,7 @@
 
 Every node talked to every other node and every producer. [The run of 800 servers](real-machines.md#997-machines) died when all of them asked
 one leaderless triple, and each earlier storm had been mended with one more pause that grew with the cluster. The aim was at most 128 peers for a
-server of 1,000, and at most twice the messages that it has at 48. [Results](../docs/results.md#large-clusters) has the figures.
+server of 1,000, and at most twice the messages that it has at 48. [Results](results-of-4.0.0.md#large-clusters) has the figures.
 
 ## One grouping
 

@@ -693,28 +693,28 @@ These are the loosened tests that [T271](bugs/T271.md) did not put back.
 
 ## For 6.0.0
 
-A model that had written none of it read the changes from `be3492ed` to `2bf76ef2` in 127 files of tests, the simulation, the fault checker, the Kafka benchmark and the test queue. It ran nothing, and applied no remedy.
-96 files are as strict or stricter. 28 are looser with a sound reason, in 15 changes. 3 are looser without one, in 4 changes. No seed was swapped, and no test was newly disabled or marked as a known bug.
+A model that had written none of it read the changes from `be3492ed` to `2bf76ef2` in 127 files of tests, the simulation, the fault checker, the Kafka benchmark and the test queue. It ran nothing.
+96 files were as strict or stricter. 28 were looser with a sound reason, in 15 changes. 3 were looser without one, in 4 changes, all since put right. No seed was swapped, and no test was newly disabled or marked as a known bug.
 The planted bugs are unchanged, and their patches still apply. The queue runs every linter and test that it ran before, and a failure, a hang or a missing outcome fails it.
 
-Looser without a reason, worst first:
+[A later reader](#the-last-reading-for-600) found these remedies in place:
 
-| Test | Change | Remedy |
+| Test | How it had become looser | What holds now |
 |---|---|---|
-| The simulation's `Workload` | Old events are still at most 90 minutes old, but the default now accepts a whole day's. With five of the six settings no event is too old before midnight, and in runs at noon none ever is. The judge is right, but sees fewer refusals | Draw some events from before the last midnight, on new seeds |
-| ObjectStoreIT, `theMorningOutlives…` and `aStoreThatIsOneReleaseBehind…` | The minute that the store misses has 100 events, not 1,500. The new wait explains `skip-store-check`, but not the smaller load | Send 1,500 |
-| ObjectStoreIT, `oldDaysLeave…` | The remnant's end is awaited for two minutes. It was asserted at once. Markers now count too, which is stricter | Assert at once that no version is left, and await only the marker |
-| `TestQueue` | A run in which nothing passed no longer fails | Demand a passed test besides the linters (applied since) |
+| The simulation's `Workload` | Old events were at most 90 minutes old, though the default accepts a whole day's. So hardly any was refused | Their age goes up to 1.5 times the lateness that holds at that time |
+| ObjectStoreIT, `theMorningOutlives…` and `aStoreThatIsOneReleaseBehind…` | The minute that the store misses had 100 events | It has 1,500 again |
+| ObjectStoreIT, `oldDaysLeave…` | The remnant's end was awaited for two minutes | No version may be left at once, and only the marker is awaited |
+| `TestQueue` | A run in which nothing passed did not fail | A test must pass besides the linters |
 
 Looser with a sound reason:
 
 | Test | Change | Reason, and what is left open |
 |---|---|---|
-| `ConnectorTrial` | Duplicates may make up for events that were not counted | A lost answer's resend is a duplicate. **Looser than needed:** any number of false duplicates passes. It could compare the published counts |
-| PricesIT, PricesTest | The mean price may reach 2, not 1.3. An estimate's least reach is rounded down | Prices are stronger, and the reach is whole. **Looser than needed:** PricesIT's floor stays 1.1, so the old prices pass it |
-| RecoverIT | After a restore, the challenge is refused, and no proof is tried | Proofs answer a challenge. **Narrower:** one from before a restore is not tried after it. One from a halt is |
-| BacklogsTest | It tests a pressure, not the decision to seek relief | Relief now comes later. **Narrower:** no unit test holds the threshold of 1.6 that `Leads` applies |
-| KnownKeysTest, now LookUpsTest | 1,000 listed keys, which no longer fill the limit | The limit is 2 million. **Narrower:** it would pass if listed keys used the limit up |
+| `ConnectorTrial` | Duplicates may make up for events that were not counted | A lost answer's resend is a duplicate. **Still looser than needed:** any number of false duplicates passes. It could compare the published counts |
+| PricesIT, PricesTest | The mean price may reach 2, not 1.3. An estimate's least reach is rounded down | Prices are stronger, and the reach is whole. PricesIT's floor has since risen to 1.31, which the old prices miss |
+| RecoverIT | After a restore, the challenge is refused, and no proof is tried | Proofs answer a challenge. One from before the restore is now tried after it again, and gets 401 |
+| BacklogsTest | It tests a pressure, not the decision to seek relief | Relief now comes later. ThrottleTest now holds the threshold between 1.55 and 1.65 |
+| KnownKeysTest, now LookUpsTest | 1,000 listed keys, which no longer fill the limit | The limit is 2 million. **Still narrower:** it would pass if listed keys used the limit up |
 | UpgradeTest, OrderEnvelopeTest, BookmarksTest, CapPlannerTest, HorizonTest | The cases of level 4 are deleted | So is the rolling upgrade from 4.0.0. With them went the only direct check that a raised lateness enters the view; the simulation's `StaleNode` still needs it |
 | StoreUpgradeTest, ControllerLeaderTest | An upgrade on an abandoned day needs `take-over-store`. The advice to finalize is gone | Keeping the folder caused [H560](bugs/H560.md) |
 | ObjectStoreIT, `aSilentStore…` | A silent store withholds releases | [Marks come before releases](marks-before-releases.md). Stricter on privacy |
@@ -727,3 +727,38 @@ Looser with a sound reason:
 | The queue's `Job` | A job has at least 45 minutes, not 40, and so has each file of browser tests | Each Java test now has a deadline of its own, from 15 minutes |
 
 Not read: new test files, apart from a few replacements' single cases; the benchmarks of accuracy and of the lone counter; the queue's `Cost`, `Costs` and recorded times; and most of the product's changes, so their being deliberate is the authors' word. SkipRateIT and RatioTest are among the unread.
+
+## The last reading for 6.0.0
+
+Another model that had written none of it read the changes from `2bf76ef2` to `18130656` in existing tests, the simulation, the benchmarks' checks and `fixtures`. It also read six mended [bug scripts](bug-scripts-6.md),
+and the fault checker's changed rules. It ran nothing. No seed was swapped, and no passing test was disabled or marked as a known bug. Two new cases are known bugs: A910 and L1075.
+Of the remedies above, those for `ConnectorTrial` and LookUpsTest are not applied.
+
+One change was looser without a reason, and was taken back. The fault checker had excused acknowledgements that arrived after `abandon-day` had returned, if their request was sent before.
+That would have hidden [L1030](bugs/L1030.md), which is mended in the product.
+
+These are looser with a sound reason. The other changes are as strict or stricter.
+
+| Test | Change | Reason, and what is left open |
+|---|---|---|
+| PostgresIT | Epsilon is 200, not 20. The exact comparisons are the same | In a model of its day, noise withheld the ratio in 247 of 2,000 draws, with or without the new rule for dry spells. The real test failed in two runs of three, which that rate makes unlikely (4%), and those failures were not traced. With less noise, a small error in the SQL's variances is more easily rounded away |
+| TablesTest | Looked-up rows are read from `label_daily`, with `DISTINCT` | Readers have no right on `label_rows` any more. **Narrower:** this case no longer sees a row that was stored twice |
+| The simulation's `Cluster.settle` | It accepts the problem "the day was abandoned" | [H1160](bugs/H1160.md) added it. **Looser than needed:** it is accepted in any history. ControllerLeaderTest demands its absence before the order and after midnight |
+| CommitReasonsTest | The set-up also calls `keepUp` | Without topic ids, that repeats a lost first commit. The steps and the rule with ids are the same |
+| ReferencePagesTest | It compares no options, metric types or remedies | The pages no longer hold them |
+| Three scripts with a store that is down or full | They give `skip-store-check`, or let the store take only marks | A release waits for its mark. One now compares 200 rows, which is stricter |
+| `labels-risers-refused-after-new-album` | Its rollup has `label` too | S230. It now demands both changes |
+| `storing-leader-keeps-lead-during-move` | It goes on when `status` says that the ledgers do not fit, not at a low figure of spare memory | The storing role is gone. **It shows less:** nobody saw this trigger bring out the old bug |
+| The fault checker, on stores | A release during a store's outage is flagged only while every node runs 6.0.0 | 5.0.0 does not promise to wait. A mixed cluster with a new leader goes unchecked |
+| The fault checker, on upgrades | Faults last 10 s at most, not 18 | It had passed with 18 on an earlier commit, and took too long |
+| The fault checker, on values | An "at least" row's lower end is never negative. A listener's wrong refusals count only up to the points left | `get` shows the same, and each event takes a point. Above 1,000 points such refusals were not flagged at all before |
+
+**The product.** The same reader went through the changes from `8f465eeb` to `18130656` in the client, the server, the estimators and the commands, with their SQL. It looked for losses, wrong answers, leaks, hangs,
+and anything that 5.0.0 or a released client would refuse. This is a model's reading of a diff, not an expert's audit.
+
+- **One fault, mended.** The fix of [S1070](bugs/S1070.md) had taken row security off the export's tables. An ordinary `GRANT SELECT ON ALL TABLES` would then have shown a label every row and the embargoed records. It is on again, and `TablesTest.aGrantOfAllTablesGivesNoRow` holds that.
+- **The upgrade.** Suspensions, the greeting's run and imports wait for `finalize`. The rule for dry spells is in version 6 of the estimator. The order that retires join secrets again is one that 5.0.0 knows.
+- **The proof** says that an imported day is closed once. After a rollback that rests on the store's mark, so without a store it has the limit that releases have.
+- **Left as it is.** By reading, a Java client that is given both a node's own URL and a proxy's drops its connections whenever a route comes from the other kind. That costs retries, and no event.
+
+Not read: new test files, and of the fault checker anything but the changed rules. For its rule on upgrades and its lengths of faults, the earlier passes are the author's word.

@@ -3,7 +3,7 @@
 ## The problem
 
 [The last real runs](successors.md#the-figures-of-the-real-runs) waited 52 s after a power cut, or never recovered. The fixes that followed had not been measured.
-All figures here are single runs of six pinned nodes on one busy machine, at 250,000 to 680,000 events a second. [The results](../docs/results.md#waits-after-faults) have the method and the last runs.
+All figures here are single runs of six pinned nodes on one busy machine, at 250,000 to 680,000 events a second. [The results](results-of-4.0.0.md#waits-after-faults) have the method and the last runs.
 
 The aim was 2 GB led by each node. The disk allowed 0.5: six nodes took 50 to 100 times what one led. At a million events a second, before effects were packed, 18 GB of that were the minute of log kept for absent members, and rows.
 

@@ -26,7 +26,7 @@ The whole sample has a key of its own, with a tenth of the share. Taking the pro
 
 ## What it sees
 
-[Results](../docs/results.md#delayed-periods) has the figures. The noise on an hour's moved events is about 2,050 sampled events. It is the sum of four classes, each read at quarters of an hour, where the
+[Results](results-of-4.0.0.md#delayed-periods) has the figures. The noise on an hour's moved events is about 2,050 sampled events. It is the sum of four classes, each read at quarters of an hour, where the
 tree's noise is about twice that of its anchors. Windows on the anchors would halve it, but hours do not end there.
 
 ## Choices in reading

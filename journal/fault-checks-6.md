@@ -2,7 +2,7 @@
 
 Models that wrote none of 6.0.0 recorded what clients sent and got back while nodes failed under load, and judged the record with
 checkers outside the product. **No run showed a changed or wrong count, or a loss beyond what a write-off order says it drops.**
-One showed acknowledgements that arrived after their day was abandoned ([L1030](bugs/L1030.md)). No run was repeated until it passed.
+One showed acknowledgements that arrived after their day was abandoned ([L1030](bugs/L1030.md), since mended). No run was repeated until it passed.
 
 ## The promises
 
@@ -50,12 +50,30 @@ All shared one very busy machine, so their waits say little.
 | B | 8f465eeb | 55 | 533,000, and 120,000 imported | 4,800 noisy counts, 2,866 rows in PostgreSQL, 851 in Kafka | Held, but for a mistake of the checker's |
 | I | 8f465eeb | 4 | 90,000 | 3,000 noisy counts | Held |
 | C | 8f465eeb | 47 | 5,911,680 | 635,490 | Held |
+| A, on past midnight | 3416896a | 25 | 13,386,560 | 482,432 | Held, but 96,140 refusals looked as if they fitted |
+| A, again to examine those | 3416896a | 26 | 14,367,680 | 499,767 | Held, with 87 such refusals |
+| B | 3416896a | 56 | 584,000, and 120,000 imported | 4,800 noisy counts, 1,138 rows in PostgreSQL, 780 in Kafka | Held |
+| C, with shorter faults | 3416896a | 39 | 4,533,760 | 625,248 | Held, but for a mistake of the checker's |
+| A | **18130656** | 28 | 12,163,840 | 434,621 | Held |
+| D | **18130656** | 20 | 8,383,040 | 130,406 | Held |
+| O, the second seed | **18130656** | 7 orders, of which 3 were accepted | 520,200 | 40,467 | Held, with 3,062 events dropped and resent. L1030 did not show, here or in its own script. |
+| B | **18130656** | 52 | 283,000, and 120,000 imported | 4,800 noisy counts, 1,576 rows in PostgreSQL, 459 in Kafka | Held |
+| I | **18130656** | 4 | 90,000 | 3,000 noisy counts | Held |
+| C, with shorter faults | **18130656** | 31 | 5,124,800 | 600,901 | Held, but for a mistake of the checker's |
 
-- **The checkers changed twice after they had flagged something.** B flagged 99 rows whose "at least" has a low end of 0 where the API's is negative. That is how `get` shows them, as the guide promises.
-  O flagged every acknowledgement that arrived after `abandon-day` had returned. It now counts those of L1030 apart, and flags those that were sent afterwards.
+18130656 is the round's last change to the product. Its six runs ran side by side, at a load of about 175, and the longest wait for a verdict was 89 s, in D.
+C's faults lasted up to 18 s on 8f465eeb, and up to 10 s afterwards, so that it would end in time. The times decide which node a fault hits, so no two runs had quite the same faults.
+
+- **The checkers changed four times after they had flagged something.** B flagged 99 rows whose "at least" has a low end of 0 where the API's is negative. That is how `get` shows them, as the guide promises.
+  O flagged every acknowledgement that arrived after `abandon-day` had returned. That was loosened, and put back before the last run, once L1030 was mended.
+  C flagged a release during an outage of the store, while the controller's leader ran 5.0.0, which does not promise that. It now checks this only while every node runs 6.0.0.
+  The last C flagged releases in the second of two outages that overlapped. The first saw none, and its end had brought the store back. Outages now take turns, and a short run on that commit, with five of them and two kills of all nodes, flagged nothing.
+- **The 96,140 refusals are probably one listener's, but their record was not kept.** A has 3,000 points, where short fingerprints may overcharge. A listener who is left a few points short makes
+  every later refusal look as if it fitted, and the heaviest has over 100,000 in a day. Without faults, 22 of 40 listeners who spent everything in one minute were left 2 to 8 points short,
+  and each had over 5,000 such refusals. The checker now counts them up to the points left, and flags more than 0.1%.
 - **A first try of C was stopped unjudged** after three restarts, since its script would not have waited for the rest.
-- **Some values have slack,** where the record cannot tell whether or when an unanswered try counted: 1,442 in A, 10,076 in the two runs of O, and 37,749 in C.
-- **One exporter in B ended by a SIGHUP** as it was resumed after a pause. Its sender was not found. It was started again, and its rows were right.
+- **Some values have slack,** where the record cannot tell whether or when an unanswered try counted: on 8f465eeb, 1,442 in A, 10,076 in the two runs of O, and 37,749 in C.
+- **Connectors and exporters that start during an outage can exit with 1,** so B ran them under a supervisor. One exporter in the first B ended by a SIGHUP as it was resumed after a pause. Its sender was not found. It was started again, and its rows were right.
 
 ## Runs 1 to 6
 
@@ -100,7 +118,7 @@ Runs 4 to 6 are single runs on virtual machines, whose processors differ and who
 - Wrong clocks, rollbacks of most disks, restores, `declare-controller-lost` and `declare-moved`.
 - A whole day at full size, and more than some minutes of load. Power loss met at most 200 million events, and heavy writing saves some unsynced data early.
 - On separate machines: an upgrade, write-offs, disk faults, real noise, and any commit after 2bf76ef2. Cells were in no run.
-- Write-offs beside a store, through the Java client, or before an upgrade is finalized. A power cut of the store, the broker or the database.
+- An accepted `declare-dead` was seen only once, on 8f465eeb. Write-offs beside a store, through the Java client, or before an upgrade is finalized. A power cut of the store, the broker or the database.
 - That the store's mark precedes each release was seen only through outages. The budget was checked as the cluster reports it, and by values that never change.
 - Prices and rising caps, since no day had them. B listed only a few keys a minute, and did not try the database's row policies.
 - Disks that are slow but do not hang, two bad disks at once, and the Python client.

@@ -35,5 +35,5 @@ A first day's lower rise was not taken. It gains 0.6, and costs `count` a third 
 ## What is left
 
 - Both aims are still missed. A run of the whole day with twice the sample was stopped unfinished after more than a CPU-hour, so how much of the gap is the benchmark's is not known.
-  A tenth of the day on real machines, which multiplies nothing, read [38.9% and 40.0%](../docs/results.md#a-tenth-of-tidewells-day) under other settings.
+  A tenth of the day on real machines, which multiplies nothing, read [38.9% and 40.0%](results-of-4.0.0.md#a-tenth-of-tidewells-day) under other settings.
 - A tree of another shape for each size of key was not built. It needs a new sampler and proof.

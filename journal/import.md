@@ -25,7 +25,16 @@ Three traps:
 ## The first live day
 
 A cluster's first plan is frozen when it is created, before any import can run. So the *second* plan learns from the last imported day. In a trial with three imported days of `fans`, it had
-known keys and a mean price of 1.30, and the first had neither. Its useful share was not measured.
+known keys and a mean price of 1.30, and the first had neither.
+
+`bench/run listing --days 2 --quick --imported` plans a day from the one two before it, as that second plan does. These are useful shares of 10 million listeners on seed 2, with the right share in brackets, one run each and without a cluster.
+
+| | The cluster's own first day | The next, after an import | A later day |
+|---|---|---|---|
+| `playlists` | 20.1 (85.8) | 26.0 (77.7) | 26.1 (77.7) |
+| `casual` | 14.4 (89.5) | 22.3 (76.3) | 22.3 (76.3) |
+
+Generated tastes hardly move in a day, which flatters the middle column. It also assumes that the look-ups of the catalogue finish in time.
 
 The first day's ledgers accept events from one lateness before their first minute. An import leaves those times out and marks them `incomplete`, and refuses the day if that is over an hour.
 

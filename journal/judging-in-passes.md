@@ -4,7 +4,7 @@
 
 With [flat slots](bounded-state.md) a ledger copy still took as long for an event as release 1.0.0, and a third more memory for light
 listeners. The aim was 0.62 of the release's time at 8 and 30 events a listener, and 0.25 at 3,000. **It is missed**;
-[the results](../docs/results.md#a-listeners-state) have the figures.
+[the results](results-of-4.0.0.md#a-listeners-state) have the figures.
 
 ## How it was measured
 

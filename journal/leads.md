@@ -3,15 +3,19 @@
 From models that tested or fixed 3.0.0. None is shown to be a bug, unless it says so.
 
 ## From 6.0.0's changes
-- [changed-tests.md](changed-tests.md) names three tests that became looser without a reason, with remedies. The simulation hardly sends an event that is too old, now that the lateness is a day.
-- Many new tests were never run against the code without their fix. The older bug scripts have not been run as a set.
-- Not tried with `admin import`: Parquet, a bucket beyond `--dry-run`, a cluster with a store, and the useful share afterwards. Three days of 300,000 events took 200 s on a very busy machine.
+- [changed-tests.md](changed-tests.md) names two tests that are looser than needed, with remedies. Many new tests were never run against the code without their fix.
+- `PostgresIT` failed twice in three runs where a model of its noise gives 12%. It has less noise now, and those failures were not traced.
+- Not tried with `admin import`: a bucket beyond `--dry-run`. A day's minutes alone take about a minute, since the throw-away node waits for each release while caps may rise.
+- PostgreSQL's functions ran only on version 15. A race of two imports with a store can leave a day that neither may import.
 - `catalogue update` copies the whole file, a search of names reads every record (7 to 9 s for a million), and the export copies a changed catalogue whole.
 - The commands read NDJSON 11 to 13% slower than 5.0.0, since they look for altered ids.
 - A look-up reads up to 15 delay keys a group, where it read 6. `LargeReadIT` once passed its limit of processor time by 3%; its margin since the mend is unknown.
-- A long-silent node could renew its lease between a write-off's decision and its commit.
 - A leader that is only somewhat slow keeps its large shards, and sets the cluster's rate under overload.
+- After a kill of all nodes, the controller's first election took one more term than on 5.0.0, and about 2 s more, in three runs of three. A restarted preferred leader can win its shard cold while the survivor is warm.
 - Leads passing round among nodes with full disks were mended by a unit test alone.
+- `plan` probably gives every rollup all of a listener's events, and self-set caps use the same model ([scale-6.md](scale-6.md)).
+- A Java client with both a node's URL and a proxy's reconnects whenever a route comes from the other kind.
+- A label that ranks by a rollup without `label` gets no rows and no reason. After a total loss, `top` says "Try again" although nothing comes until midnight.
 
 ## Core
 - By reading, a node that was added in a lost history gives no days back.

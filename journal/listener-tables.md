@@ -1,6 +1,6 @@
 # A table for each listener, and checkpoints that merge
 
-**The targets for processor time are still missed.** [The results](../docs/results.md#a-listeners-state) have today's figures. This entry follows [store-speed.md](store-speed.md), and replaces the layout of [slots.md](slots.md).
+**The targets for processor time are still missed.** [The results](results-of-4.0.0.md#a-listeners-state) have today's figures. This entry follows [store-speed.md](store-speed.md), and replaces the layout of [slots.md](slots.md).
 
 ## The problem
 

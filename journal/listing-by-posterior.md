@@ -32,7 +32,7 @@ The model's gain is the right share that the filter frees, spent on lower thresh
 `ListingLadder` therefore solves for the height at which a listed row is right with a chance of 75%. It takes Zipf's law for the keys' sizes, the noise, and a spread of 0.36 times the refused share that yesterday's tallies show. That one number was fitted on `albums`.
 Yesterday's share says little about a day with other caps, so such a day keeps a fixed height. So do rollups and days with preferred keys, for which nothing was fitted.
 
-[Results](../docs/results.md#known-keys-and-prices) has the held-out figures. **With that alone, `fans` did not keep its 75%.** Its large keys are off by 4.6% where those of `playlists` are off by 2.9%, at refused shares of 16% and 13%.
+[Results](results-of-4.0.0.md#known-keys-and-prices) has the held-out figures. **With that alone, `fans` did not keep its 75%.** Its large keys are off by 4.6% where those of `playlists` are off by 2.9%, at refused shares of 16% and 13%.
 Fitted on `fans`, the ladder would gain nothing on the other two. So the spread now grows with the square of the refused share beyond 13%. That is a fit to two shapes, and no law.
 
 | Second day, 10 million listeners | A spread in proportion | With the square |

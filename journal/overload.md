@@ -25,7 +25,7 @@ All rows but that of the resend were run before the last rule for [leads](#leads
 The five nodes gave 357,000 over 22 s with no hand-over, once, and one kill cost 0.7 and 0.2 s.
 A release lagged up to 5.3 s under that overload, and up to 7.1 s on 5.0.0.
 
-Goodput stays at about two thirds of what is judged. The faster shards run ahead until the clients' memory is full of the slowest one's events, which takes longer than these runs.
+Goodput stayed at about two thirds of what was judged, since the faster shards ran ahead. [That was changed later](#uneven-nodes).
 
 ## Admission
 
@@ -82,11 +82,56 @@ others' leads. A node now takes a large shard only after a minute with room. Tha
 
 ## Uneven nodes
 
-Five nodes had 70%, 70%, 70%, 40% and 40% of a core, and were offered a million events a second for a minute. A profile of each thread found [H1110](bugs/H1110.md).
+The runs of this and the next section had cores of their own, beside other work on the machine. Nodes had one core each, and 48 Java clients had two.
+
+- *Two slow:* five nodes with 70%, 70%, 70%, 40% and 40% of a core were offered a million events a second for a minute. Each client had 8 MiB.
+- *One slow:* one of five nodes had 35% of a core, and 1.5 million were offered for 35 s. Each client had 24 MiB. This is the small form of what 258 servers showed.
+
+| Build, each with the changes above it | Two slow: goodput; judged | One slow: goodput; judged |
+|---|---|---|
+| 5.0.0, with its own client | 321,000; 522,000 and 340,000; 554,000 | 194,000; 734,000 |
+| 8f465eeb | 310,000; 523,000 | |
+| H1110 and H1111 | 371,000; 573,000 | † 169,000; 963,000 and 130,000; 818,000 |
+| H1112 | † 348,000; 375,000 | † 255,000; 325,000 and 265,000; 325,000 and 234,000; 304,000 |
+| The same in 81160ea7 | 461,000; 472,000 and 380,000; 397,000 and 365,000; 385,000 | |
+
+Runs marked † had no ahead-of-time cache. Runs of one build differ by a fifth, so **with two slow nodes no single change shows a gain for certain,** though the last three runs all beat both of 5.0.0.
+The earlier 318,000 against 381,000 lies within that spread too. Only the first runs of 8f465eeb and 81160ea7 went on until every event had a verdict, and had their counts checked.
+
+**The first cause** showed in each thread's time on the core and in its queue. The upkeep of a slow node's files neither ran nor waited for the core for 35 s, so it waited for a lock: [H1110](bugs/H1110.md).
+
+**The second** is that fast shards run ahead, which costs the slow node the copying and counting of their events: [H1112](bugs/H1112.md). The first guess was that this only delays goodput until the clients'
+memory is full, and that holding shards back would gain nothing. That is about right for two slow nodes, whose peers are hardly faster. It is wrong where most nodes have much time to spare.
+
+| Option | Outcome |
+|---|---|
+| Free a buffer's memory only when all of it is judged | Not built. A shard that is down would stop the producer as many times sooner as there are shards. |
+| Block `send` while a shard lags | Not built. The client's memory would no longer absorb a spike. |
+| Hold every lane within 2 s of the oldest waiting event | Not built. After a fault, all shards would stand still while one catches up. And if answers take longer than the 2 s, lanes would hold each other up ever more. |
+| **The same, but only for time that a shard lost while it answered full batches** | Built. The slowest lane itself is never held. |
+
+A client with `stuckAfter` holds nothing back, and so HTTP ingest does not either. Much of the better ratio of goodput to judged events comes from judging less.
 
 ## The client's window
 
-[A model](../experiments/window-model) of one shard found [H1111](bugs/H1111.md).
+[A model](../experiments/window-model) of one shard compared rules for the window. It found [H1111](bugs/H1111.md): in the 3 s after an outage, 4, 12 and 36 producers used 17%, 40% and 67% of the shard,
+and 73%, 81% and 83% with the fix. Real nodes have not been timed for that change alone.
+
+It also gives a likely reason why [some batches waited 137 s](fault-checks-6.md#the-waits) where most waited 87. A producer's share follows the size of its batch. Windows grow and shrink by factors, which
+keeps their ratios, and a full queue refuses whoever comes next. So shares drift apart by chance. Nobody starved in the model or in the runs.
+
+| Rule | Least and greatest share of 36 producers, over the mean | Of 200 |
+|---|---|---|
+| As in 5.0.0 | 0.43; 2.27 | 0.45; 2.69 |
+| **With the fix of H1111** | 0.47; 1.99 | 0.40; 2.77 |
+| Also growth by steps of 1,024 events | 0.59; 1.53 | 0.49; 2.59 |
+| Halving after a refusal instead | 0.57; 1.92 | 0.39; 2.29 |
+| A queue of twice the length instead | 0.78; 1.67 | 0.36; 2.10 |
+| A crowded leader refuses the largest batches instead | 0.70; 1.31 | 0.90; 1.27 |
+
+[The last rule](../experiments/even-shares) also ran on real nodes. With one slow node, the least share rose from 0.30 to 0.41 in three runs to 0.56 in two. With two it rose from 0.53 to 0.73.
+But goodput was 204,000 and 249,000 against 234,000 to 265,000, and 275,000 against 348,000, while the host took up to a tenth of the cores. **It was not kept, so shares stay uneven.**
+One possible cost is that the throttles charge for a batch before the queue refuses it.
 
 ## Failover
 
@@ -107,6 +152,35 @@ A kill of all three nodes at 200,000 events a second cost 30 to 33 s, with about
 
 [One trial](../experiments/ledgers-start-first) ranked the counters and the followed copies below the node's own shards while no release was near. After a kill of all, two seconds into a minute,
 events waited 22.5 and 23.6 s with it, and 20.7 and 27.2 s without. It was not kept.
+
+### With the cache
+
+Three nodes on a core each had the cache of `hushcount train`, and 16 clients sent 150,000 events a second. Each run had all these faults within three minutes, with up to 0.25 GB of listeners a shard.
+The two builds ran side by side, three times, and changed cores. Every event got a verdict, and the hot key's counts agreed with them.
+
+| Longest wait of a probe, s | 5.0.0 | 81160ea7 |
+|---|---|---|
+| A pause of 5 s | 0.9, 1.3, 1.0 | 1.0, 1.5, 1.3 |
+| A graceful restart, and the 40 s after it | 2.7, 0.3, 1.3 | 0.8, 0.9, 1.1 |
+| One kill | 1.1, 1.2, 1.4 | 0.2, 0.4, 0.4 |
+| A second kill 10 s later; both start | 12.3, 11.5, 8.6 | **24.1**, 10.9, 9.6 |
+| A kill of all, 41 s after that | 22.1, 26.0, 21.7 | **31.5, 28.4, 23.0** |
+| The last 3 s are resent | 4.5, 8.0, 2.2 | 0.3, 0.9, 0.2 |
+
+**The start was not shortened, and the kill of all was slower than on 5.0.0 in each pair.** A cluster with next to no events needs 10 to 15 s, nearly all of it for cold code with a flat profile.
+At 200,000 events a second, one traced start had the ledgers' gates open after 12 s, their leaders loaded after 22 s, and the slots open after 31 s. Replaying took 0.9 s of the core, but lasted 9 s beside the counters and compilers.
+
+| Tried | Result |
+|---|---|
+| The optimizing compiler at a low priority for 10 s | The controller led after 5.0 and 5.4 s, against 5.4 and 8.4. Events waited no less. |
+| Ten times its thresholds; also higher ones for the quick compiler; both compilers at the usual priority | The controller led after 5.5 to 6.5 s, twice each. Events waited no less. |
+| [Urgent handshakes](../experiments/urgent-handshakes), once beside the build without them | A second fault cost 8.9 s against 10.9, and a kill of all 30.2 against 25.9. |
+
+The trials of options restarted one cluster again and again, and its growing log added more than any option saved. So they rule out only a large gain. Two leads remain:
+
+- After each of the three kills of all, the controller's term rose by two and it led after 6.9 to 8.3 s, with the cores partly idle. On 5.0.0 the term rose by one, and it took 5.4 to 5.7 s. The cause is not known.
+- In the second fault of 24 s, a restarted node won its own shard and opened it cold, while the survivor had it open. A cold winner defers only to nodes before it in the placement. It could offer the lead to any
+  warm copy, but must not hand it back to one that gave it away for lack of memory.
 
 A node does not make its ahead-of-time cache by itself. Training takes two minutes and 1.5 GB. Before a start it would turn a restart after an update of Java into an outage, and beside a running
 node it would take memory that listeners were promised. The container image has the cache already.

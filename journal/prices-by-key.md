@@ -55,7 +55,7 @@ The gain lies in giving the *smallest* of them much less noise, up to a price of
 ### What each part gains
 
 These are useful shares in % of a second day of seed 1, with the right share in brackets, at one fixed height of the known keys' thresholds. `albums` has 1.5 million listeners on 15% of its tracks, and 340 points before prices.
-[Results](../docs/results.md#known-keys-and-prices) has the held-out figures.
+[Results](results-of-4.0.0.md#known-keys-and-prices) has the held-out figures.
 
 | `albums` | Per key | Mean price | Useful share |
 |---|---|---|---|

@@ -302,7 +302,7 @@ Two hops did not pay at 48 servers and 48 producers. Whether they do at 64, wher
 
 **The questions, written before the runs.** From 256 nodes on the default is cells with two hops, which had only been simulated; one 32-core machine holds about 100 node processes.
 Does the smallest such cluster start, and hold the peak and the spike from 200 producers? And does a fleet of 1,000 machines work now, where the only earlier run of that size, before cells, had failed?
-The answers decide whether scale needs tuning or a new design. [Results](../docs/results.md#large-clusters) has the figures, for 3.0.0.
+The answers decide whether scale needs tuning or a new design. [Results](results-of-4.0.0.md#large-clusters) has the figures, for 3.0.0.
 
 - **Cells work,** so the fan-out needs no new design. Each cluster was whole within 35 s of its last node's start.
 - **Fixed costs dominate.** Between 18,000 and 47,000 events a second for each server, the median machine went only from 46% to 55% busy. About 40% of a core, with the tunnels and the host's share, does not depend on the events.
@@ -314,7 +314,7 @@ The answers decide whether scale needs tuning or a new design. [Results](../docs
 **The questions, written before the run.** Under the same load as above, what rate does the new ledger hold within 1 s, and how soon is a chart served? What does the loss of a whole zone for five minutes cost at 4.5 million a second,
 and is anything rebuilt? Can all nodes be upgraded, zone by zone, in ten minutes with no wait over 2 s? Cells begin at 256 nodes, so no smaller cluster answers these.
 
-**The rising load failed at 20 million a second** (a50c28e7); [Results](../docs/results.md#large-clusters) has the figures. Three things came together, and were not measured apart:
+**The rising load failed at 20 million a second** (a50c28e7); [Results](results-of-4.0.0.md#large-clusters) has the figures. Three things came together, and were not measured apart:
 
 - In the first half minute at that rate the median server was 39% idle, but four had 2% or less.
 - Then the shards began to split for their size, 48 at each minute's end, and went on doing so to the last.

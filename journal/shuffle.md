@@ -32,7 +32,7 @@ in each round, which at 1,000 nodes under full load would be 2% of the rows. Tha
 
 ## Where direct and relayed cross
 
-[The results](../docs/results.md#the-shuffle) have the runs. A relay carries each row once more for three copies, and a link costs about 2.2 messages a second under load. So the crossing
+[The results](results-of-4.0.0.md#the-shuffle) have the runs. A relay carries each row once more for three copies, and a link costs about 2.2 messages a second under load. So the crossing
 depends on the rate: at 20,000 events a second for each node it is near 48 nodes, and a light load is cheaper relayed at any size. Extended
 to 100,000, which was too heavy to simulate, two hops cost about 1% of a core more at 96 nodes and break even at some hundreds. That is too little to give rows a
 threshold of their own, and from about 100 nodes on the limit of 128 peers decides. Rows use the cluster's cells, from 64 nodes.

@@ -66,7 +66,9 @@ The simulation's classes are not divided by seed: "a tenth of the seeds split" w
 | 49dfe18c, with recorded costs | 1,263 | 28,200 | 4,630 passed |
 
 **The aim of ten minutes is missed by half.** The cores were about 70% busy, so even perfect packing would take 15 minutes. The work itself has to shrink: the planted bugs take 1,500 CPU-seconds, the fault
-checker 2,500, the simulation's seeds 1,800 and `WithholdingIT` 1,400. Packing tighter was not tried, since the tests run real elections. `bin/test --quick`, the watchdog, and a run on two cores or without root have not been tried.
+checker 2,500, the simulation's seeds 1,800 and `WithholdingIT` 1,400. Packing tighter was not tried, since the tests run real elections. A later run (3416896a) passed 4,732 tests in 1,130 s and 26,200 CPU-seconds.
+
+The watchdog ended a test that hung on purpose, with the threads of both its JVMs, and left no process. Plain `bin/test` has not run on two cores or without root.
 
 ## Working with the queue
 

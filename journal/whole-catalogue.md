@@ -61,6 +61,36 @@ These are second days of other seeds, from `bench/run listing --shape S --days 2
 | `fans`, seed 3 | 22.8 (76) | 23.4 (76.0) | 13.3, 13.2 | 98.1% | 24.5 |
 
 **Every target is missed,** since the right share binds first. On `casual` the hit that is delayed most comes 18% later, and on `fans` the median one 18%.
-`playlists` was scored only on seed 1, at 26.3 (75.9) for a target of 27. The shapes `hits`, `niches` and `light`, the audience that DP-SQLP needs, and the look-ups' time on a real catalogue have not been measured.
+On seed 1, `playlists` read 26.3 (75.9).
 
 A key of 50 deviations or more keeps the lowest threshold, as under the ladder. That gains 0.1 on `tidewell`, which reads 35.3 (63.8) where 5.0.0 read 35.3 (64.6). Both had at most 100 million events a region, so they err low.
+
+## The finished release
+
+These are second days of 10 million listeners at 8f465eeb, from `bench/run listing --shape S --seed N --days 2 --quick --baseline`, one run each. No setting was chosen on these seeds.
+
+| Day | Useful share (right share) | Target | `count`: 5.0.0, now | Totals and hours inside their intervals | Times the audience for DP-SQLP | Median minutes until a hit is listed: 5.0.0, now |
+|---|---|---|---|---|---|---|
+| `playlists`, seed 2 | 26.1 (77.7) | 27 | 16.6, 16.4 | 99.0%, 96.7% | 7.5 | 117, 137 |
+| `casual`, seed 2 | 22.3 (76.3) | 24.5 | 16.2, 17.8 | 99.1%, 96.2% | 7.2 | Not recorded, 120 |
+| `fans`, seed 3 | 23.7 (76.7) | 24.5 | 13.3, 13.3 | 98.1%, 97.2% | 6.7 | 119, 141 |
+| `hits`, seed 2 | 41.8 (79.0) | | Not measured, 28.7 | 99.1%, 96.9% | 7.3 | Not measured, 137 |
+| `light`, seed 2 | 25.4 (79.1) | | Not measured, 20.7 | 99.0%, 96.3% | 5.3 | Not measured, 99 |
+
+`tidewell`'s third day reads 39.0 (74.1) with a `count` of 16.8, where 38.9 (75) and 16.2 were recorded. That is one run of `bench/run accuracy --parts tidewell` on seed 2, which errs low.
+
+The figures of 5.0.0 are the earlier ones, and were not run again. So the guard on hits is checked for the median of twelve, and not for each.
+The shape `niches`, and the look-ups' time on a real catalogue, have not been measured.
+
+### Fewer points for `casual`
+
+It misses its target by most, and refuses only 7.5% of its events. [`Points.java`](../experiments/whole-catalogue) planned seed 1 under other points.
+
+| Points before prices | Refused | Threshold | Useful share (right share) | `count` |
+|---|---|---|---|---|
+| **130** | 7.6 | 6.1 | 22.2 (76.5) | 17.7 |
+| 105 | 9.5 | 7.0 | 22.4 (80.0) | 16.4 |
+| 85 | 12.3 | 10 | 20.6 (90.9) | 12.6 |
+
+The threshold rises and takes back what the smaller noise gives, although this shape has right rows to spare. By the first table, 105 points at a threshold of 6 would read about 23.
+That needs a threshold which tells `casual` from `playlists` at one refused share, and so would be a fit to the generator. No constant was changed.

@@ -167,7 +167,7 @@ The conductor's answer also carries the rate, so a wrong guess at a cluster's sp
 What do they cost in processor, memory and disk? Four million such listeners need about a terabyte of disk, which one machine does not have. The 21 billion events must pass in an hour, at 50 times their own pace.
 That takes over 200 cores, so there are 108 servers of two cores: about as many as 4 GiB machines would have to be for this state.
 
-**It passed** (3532d10c), and [Results](../docs/results.md#a-tenth-of-tidewells-day) has the figures.
+**It passed** (3532d10c), and [Results](results-of-4.0.0.md#a-tenth-of-tidewells-day) has the figures.
 
 - **The size was guessed wrong.** The guess was 35,000 events a second a core, and the cluster took 19,000 to 26,000. So the run took 79 minutes and 340 core-hours, and left neither time nor budget for the whole day.
 - **The slowest machine set the pace.** The median server was 42% idle at saturation, while hosts took 15 to 45% from about five others, and not always the same. Offering 8 million a second gave no more than offering 4.7. Leaders offered their leads 1,173 times.
@@ -187,7 +187,7 @@ The first try at this failed, and the third had under a third of the state. Do t
 
 The first try (f281925e) took 810,000 events a second, and was stopped at 03:05 with right counts, because new listener tables had just replaced the ones that it measured. Look-ups of ids read 550 bytes for every event, more than all other reading together.
 
-The second (c559cd51) reached 22:55 in 66 minutes; [Results](../docs/results.md#a-tenth-of-tidewells-day) has its figures. The zone was cut off at 10:00 and the power at 19:00, at about 800,000 events a second. No machine was destroyed, and midnight was not reached.
+The second (c559cd51) reached 22:55 in 66 minutes; [Results](results-of-4.0.0.md#a-tenth-of-tidewells-day) has its figures. The zone was cut off at 10:00 and the power at 19:00, at about 800,000 events a second. No machine was destroyed, and midnight was not reached.
 
 - **200 servers are the very least.** At the end a typical node held 9.3 GB of ids, 4 GB of log, 3.4 GB of images, 1.9 GB of counters and 1.7 GB of runs. `plan` asks for 15 such nodes where these were nine.
 - **The nine shards had split into 72 by 11:00,** each with a log and runs of its own. Logs and runs were over half of a disk at 08:35.

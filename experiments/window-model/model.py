@@ -60,6 +60,10 @@ def run(
             waiting = sum(part[1] for part in backlog)
             is_light = not backlog or size < waiting / len(backlog) / 16
             fits = is_light or (waiting + size <= 1.5 * credit and now - backlog[0][2] < 1.5)
+            if "even" in rule and 2 * waiting > credit:
+                fits = fits and size <= 1.25 * sum(part[1] ** 2 for part in backlog) / waiting
+            if "queue" in rule:
+                fits = is_light or (waiting + size <= 3 * credit and now - backlog[0][2] < 2.5)
             if fits and not 10 < now < 10 + outage:
                 backlog.append((p, size, now))
             else:
@@ -88,7 +92,7 @@ def run(
 
 for producers, rate in (4, 300_000), (12, 300_000), (36, 300_000), (48, 50_000), (200, 300_000), (1000, 300_000):
     print(f"{producers} producers, {rate} events a second")
-    for rule in "released", "floor", "once", "once half", "once step1024", "once half step1024":
+    for rule in "released", "floor", "once", "once half", "once step1024", "once even", "once queue":
         runs = [run(rule, producers, rate, seed) for seed in range(5)]
         shares = [events / statistics.mean(done) for done, _ in runs for events in done]
         after = statistics.mean(sum(run(rule, producers, rate, seed, 3, 3)[0]) for seed in range(5)) / 3 / rate

@@ -15,6 +15,6 @@ extended rise at an anchor, the minute between the halves, and a present ratio t
 
 **Left.** An idle key's estimate still drifts within its interval as the halves move: by 6% over twelve hours where 40% is refused, and by up to 0.6% in a minute on a heavy first day.
 
-**Cost.** A total reads one more of the key's values, and the tallies at eight minutes in place of five. On a heavy day, many hours and some totals are null: [results](../../docs/results.md#intervals-of-estimates).
+**Cost.** A total reads one more of the key's values, and the tallies at eight minutes in place of five. On a heavy day, many hours and some totals are null: [results](../results-of-4.0.0.md#intervals-of-estimates).
 
 **Test.** `EstimateErrorsTest`.

@@ -18,5 +18,7 @@ Between a day's restore and the end of the command, the day lacks its edition. E
 **Removal, in 6.0.0.** `catalogue remove` was the only way left to lose an edition. It now withdraws every track and keeps the editions, as any upload does, and only `--forget` gives them up.
 That option stays for a catalogue that must leave the disks, or whose history has outgrown its limit. `RestoredEditionsIT.afterARemovalAnAlbumThatTheDayLackedIsNotSaidToHaveNoPlays` failed before.
 
-**What cannot be fixed.** If an edition is gone for good, by `--forget`, with every copy, or under an earlier release, and no track can stand in, a key in full that it lacked reads about 0 to a token that sees ahead. Others are refused.
-The counters hold the same for it as for a key that nobody played. Refusing all keys that the day did not list would also take away every small published value of those days, which must stay readable.
+**A gone edition, in 6.0.0.** If an edition is gone for good, by `--forget`, with every copy, or under an earlier release, and no track can stand in, a key that it lacked reads about 0 to a token that sees ahead.
+The counters hold the same for it as for a key that nobody played. So such a figure is now marked `incomplete`, which takes away its upper end, unless the day lists the key. A period is marked if an edition of one of its earlier days is gone,
+since a reading does not say on which days its key was listed. That marks many keys that were counted in full. The same test ends with this case.
+Refusing all keys that the day did not list would take away every small published value of those days, which must stay readable.

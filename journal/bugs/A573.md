@@ -37,6 +37,8 @@ The draws and the times of day were not those on which the rule was tried. These
 It has a cost in small audiences, whose tallies cannot show that repeats explain a span. Of twelve kinds of release day with 100,000 listeners, six under fixed caps and one under self-set caps
 gave a steady key an upper end over four times its raw count in some readings, where none did before. With two million listeners nothing changed.
 
+The rule was taken back for half an hour, because `PostgresIT` had failed twice. That was the test's own luck: with or without the rule, 247 of 2,000 draws of its day's noise withheld the ratio that it reads. It now has less noise.
+
 **What is left.** A span that does not rise steeply is not caught. If the points last 27 of its 32 minutes, nearly every interval of such a key misses, with or without other listeners. So it does where the crowd is small beside its region.
 A lower threshold only moves that edge, since any refused event may have been this key's. For a crowd too small to show in the tallies there is no fix, as for [A14](A14.md).
 

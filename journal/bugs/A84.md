@@ -14,4 +14,16 @@ And that artist's count is the same as if more people had played her less. It ta
 For 6.0.0 this was looked at again, and left. The budget already sets a share aside for such tallies. But a daily rollup judges an event apart from the main key, so sampling its refusals once each needs ids, samples and
 followers' checks of its own in the ledger, which was being rebuilt at the time. They would show only a change in a whole class of keys. Dating the table bounds its age but not its error, and each new measurement costs a day's budget.
 
-**Tests.** `DailyEstimatorTest.anIntervalHoldsOnceListenersStayWithOneArtist` is expected to fail. The fix has `CatalogueRollupsIT.keptSharesOfADayWithTwiceTheEventsGiveNoEstimateJustAsNoneDo`.
+**On traffic that the tables were not fitted to.** The example's tables come from seed 1 of `tidewell-fans`. These are the weeks inside their intervals, from one run each of
+`bench/run questions --region-events 0 --seed 3 --listeners 15000`, with the number of keys in brackets.
+
+| Traffic | Small artists | Small labels | Large artists | Giant artists, and larger labels |
+|---|---|---|---|---|
+| `--shape fans`: another catalogue and taste, the same events | 98.7% (172) | 94.0% (10) | 100% (21) | 100% (34) |
+| `--events-per-listener 3100`: 23% more, which the factor of 1.25 lets pass | 91.2% (215) | 92.2% (19) | **69.0%** (29) | 100% (50) |
+
+So heavier listening within that factor is a second way to miss: the large artists read 5.7% low at the median. Unlike a change of habits, it shows in the day's events.
+So under estimator 6 the interval allows for the caps having refused all events that the day has more, or all that it lacks. The second run then read 97.7, 100, 100 and 100%.
+The benchmark is given the true ratio of events, where the product estimates it. The price is an interval that is up to a quarter wider on one side, also where only the audience grew.
+
+**Tests.** `DailyEstimatorTest.anIntervalHoldsOnceListenersStayWithOneArtist` is expected to fail. The fixes have `anIntervalHoldsWhereTheCapsTookAllOfADaysChange` there, and `CatalogueRollupsIT.keptSharesOfADayWithTwiceTheEventsGiveNoEstimateJustAsNoneDo`.

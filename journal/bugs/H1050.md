@@ -5,7 +5,8 @@
 **How it showed.** Under long overload, 66 nodes ran out of their 1 GiB heaps. So did 15 when a zone came back after 35 s at 8 million events a second.
 
 **Cause.** A delivery of rows took streams until it had 8 MiB, and a counter that is behind has one on its way on every link. One heap held 112 half-received messages, with 540 MB.
+A counter that is late or cut off asks all copies of every ledger, so each backlog also came several times over.
 
-**Fix.** A delivery takes streams until it has a 2,048th of the node's memory, from 2 to 8 MiB.
+**Fix.** A delivery takes streams until it has a 2,048th of the node's memory, from 2 to 8 MiB. An ask that has gone to all copies gets only its part of 2 MiB of the outbox, and the rest is asked of one.
 
-**Test.** `HeldCreditsTest`.
+**Test.** `HeldCreditsTest`, `FeedServerTest.aPatientAskGetsOnlyTheStartOfABacklog`.

@@ -9,4 +9,4 @@ priority. On a full core it then kept the turn for half a minute. The led shard'
 
 **Fix.** That thread ranks with the verdicts while it has the turn. The other thread that takes it was raised already whenever a copy is behind.
 
-**Test.** `UpkeepTurnTest` checks the rank alone. [overload.md](../overload.md#uneven-nodes) has the runs.
+**Test.** `StarvedUpkeepTest.aCopyThatNoLeaderSlowsDownForBuildsNoEndlessDebt` checks the rank. [overload.md](../overload.md#uneven-nodes) has the runs.

@@ -1,6 +1,6 @@
 # L1030: an HTTP answer acknowledges events after their day was abandoned
 
-**Found by** [a fault check](../fault-checks-6.md), in which 393 events were answered `counted` up to 4 s after `abandon-day` had returned.
+**Found by** [a fault check](../fault-checks-6.md), in which 393 events were answered `counted` after `abandon-day` had returned.
 
 **How it shows.** Two of five nodes are dead. A request with 500 events goes to the controller's leader, and the order follows a second later.
 The answer comes 4.2 s after the order's, and acknowledges 283 events that are never published. A request that is sent after the order acknowledges none. Each was tried once.
@@ -11,4 +11,7 @@ and does not look at the view again before it answers. `declare-lost` may have t
 **Harm.** Small. The events were sent before the order returned, and it drops all unpublished events, as it says. A slow network would show a producer the same.
 But the node acknowledges events of a day that it knows to be abandoned.
 
-**An idea for a fix.** Before it answers, a node turns into `retry` the verdicts of any shard that has been written off since the request began.
+**Fix.** If the ledgers were replaced during a request, the node turns its acknowledgements of unpublished minutes into `retry` before it answers. After `declare-lost` nothing is withdrawn: the node cannot tell which
+verdicts the survivor has, and that order says that it may lose any that were given before it.
+
+**Test.** `EndedAccessTest.anAnswerAcknowledgesNothingOfADayThatWasAbandonedMeanwhile`.

@@ -10,6 +10,6 @@ If no order follows, the leader logs an empty change for it. No message or store
 
 **Options that lost.** A node could fence itself whenever its lease has lapsed. That would add a logged change to every restart, and miss a node whose reports alone are lost.
 
-**What is left.** Clusters with cells ([L1074](L1074.md)). Before an upgrade is finalized there is no fence.
+**What is left.** Clusters with cells needed [another fix](L1074.md). Before an upgrade is finalized there is no fence.
 
 **Tests.** `LastResortTest`'s seeds 17 to 19 failed before. `FencingTest` has the moment between decision and commit.

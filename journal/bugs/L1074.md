@@ -1,17 +1,15 @@
-# L1074: in cells, a silent node can hold a lease when it is written off
+# L1074: in cells, a silent node could hold a lease when it was written off
 
-**Open.** It is [L1073](L1073.md) in a cluster with cells, which by default begin at 256 nodes. There a node renews its lease at a head of its cell, and the head has the controller's members vouch for its view. The leader learns of neither.
+**Cause.** It is [L1073](L1073.md) in a cluster with cells. There a node renews its lease at a head of its cell, and the head has the controller's members vouch for its view. The leader learns of neither.
 
-**What it takes.** Most copies of a ledger are silent for 35 s. One of them gets a fresh view from a head, and no report through. It is cut off again before it hears of an order that is given within the next 30 s.
+**Fix.** The order first logs its silent holders as *suspended* in the roster, and answers 503. A node gives no verdict under a view that suspends it, so 35 s later no lease is left, and the order goes through.
+A node's next report ends its suspension, so nothing needs to expire. The field is left out while it is empty, and is never set before the upgrade is finalized.
 
-**What to do.** Stop or unplug the silent nodes before `declare-lost` or `abandon-day`.
+**Cost.** In cells, which by default begin at 256 nodes, a write-off of silent nodes takes 35 s longer. A new leader starts that wait again. The command asks for 45 s, so one that is given as soon as the nodes fall silent must be run twice.
 
-**Fixes that were weighed, and not built.**
-
-| Fix | Why not yet |
+| Option that lost | Why |
 |---|---|
-| Each head keeps a `LeaseBook`, and the leader asks the silent nodes' heads | It is a new message, and heads change with the roster. A head that is silent too must be waited out. |
+| Each head keeps a `LeaseBook`, and the leader asks the silent nodes' heads | Heads change with the roster, and a silent node may be a head itself. |
 | Nodes renew at the leader | A thousand nodes would all connect to it, which cells exist to prevent. |
-| Log the intent, and wait 35 s more | It needs a new state with an expiry, and delays every write-off. It is the simplest sound one. |
 
-**Test.** `LastResortTest.norDoesItIfAHeadOfACellHasRenewedALease` is the expected failure.
+**Tests.** Three seeds of `LastResortTest.norDoesItIfAHeadOfACellHasRenewedALease` failed before. `FencingTest` has the steps.

@@ -10,6 +10,8 @@ and even a role without any right different plans in them. Halving the range wou
 **Fix.** Readers have no right on any table but the cursor. A view has two branches. The table is in the plan only if the reader may see all of it, which an `IMMUTABLE`
 function settles before the planner looks at statistics. Other readers get their rows from `SECURITY DEFINER` functions, one period a call. Records that are out have a partition of their own.
 
+The tables keep row security, without a policy, so that a broad grant gives no row either. The first fix had dropped it, as another model found by reading.
+
 | Option | Why not |
 |---|---|
 | `security_barrier` views | They let the same comparisons in. |
@@ -29,9 +31,9 @@ function settles before the planner looks at statistics. Other readers get their
 | **One track in all 30 hours** | 23 | 1,025 | 14 | 3,414 | 26 | 22 |
 | **One title in all 14 days** | 83 | 460 | 64 | 1,600 | 80 | 101 |
 
-So a label's query of one track costs as much as one of all its tracks, and grows with the periods that it names.
+So a label's query of one track in a view costs as much as one of all its tracks. `hourly_of` and `daily_of` take the track, and use its index: the same rows then took 26 ms for the small label and 142 ms for the large one, at a load of about 60.
 
 **What is left.** Any role can read each table's size and its numbers of rows and changes, and so count the embargoed records. Times and `EXPLAIN (BUFFERS)` depend on those sizes and on where a role's own rows lie. No way from
 there to a hidden value is known, and none was searched for by measuring. Only PostgreSQL 15 was run.
 
-**Tests.** `TablesTest.noPlanTellsOfHiddenRows` failed for all three roles before. Two more cases there cover forged role names, prepared plans and the embargo's partition.
+**Tests.** `TablesTest.noPlanTellsOfHiddenRows` failed for all three roles before. Three more cases there cover forged role names, prepared plans, broad grants and the embargo's partition.

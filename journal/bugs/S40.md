@@ -32,3 +32,9 @@ and `TotalLossIT.aFirstNodeThatHadBeenReplacedIsNamedUntilItIsReplacedAgain`. Th
 
 **In 6.0.0** the marks also end operators' tokens, except the last that never expires (`RevocationMarksTest`). Ending that one too would let `abandon-day`, given with `ca.key` before a restore, leave a cluster that nobody can operate.
 Refusing every token during a halt was weighed again and not built: moved folders halt a cluster too, and all reads of published minutes would stop until an operator acts.
+
+**Join secrets, in 6.0.0.** The store also has a mark of the date before which they are retired. The leader gives that order again, in the form that is refused while a node that answers uses an older secret.
+Forcing it would cut off every node that was put back with the old file. A node that is down meanwhile needs the new file, as after the first order. `RevocationMarksTest` has the rule, and the test of tokens above a real rollback.
+
+**Why nodes' certificates get no marks.** After a rollback the member itself holds the revoked key again, so to refuse the thief is to refuse the member. Only `restore` can give it another, since no node has the authority's key.
+With two of three first nodes replaced, marks would leave no majority, and so no cluster to restore into.

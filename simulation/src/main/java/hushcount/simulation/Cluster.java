@@ -119,7 +119,7 @@ final class Cluster {
         insist("the cluster does not settle", () -> {
             Status status = any().ask(api -> api.services().link.status().get());
             if (!status.settled()
-                    || !status.problems().isEmpty()
+                    || status.problems().stream().anyMatch(problem -> !problem.startsWith(Status.DAY_IS_ABANDONED))
                     || status.nodes().size() != nodes.size()) {
                 throw new Refusal(503, status.toString());
             }

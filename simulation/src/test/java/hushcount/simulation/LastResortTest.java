@@ -2,12 +2,11 @@ package hushcount.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import hushcount.fixtures.KnownBug;
 import hushcount.fixtures.Lengthy;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Lengthy
 class LastResortTest {
@@ -25,14 +24,11 @@ class LastResortTest {
         assertThat(outcome.countedEvents()).isPositive();
     }
 
-    @Test
-    @KnownBug(ids = "L1074", shownBy = "was acknowledged after its day was abandoned")
-    void norDoesItIfAHeadOfACellHasRenewedALease() {
-        long first = LastResort.ALL.indexOf(new LastResort(LastResort.Course.GLIMPSE, true, false));
-        // About half of these seeds show it, and the first one ends the test.
-        for (long seed = first; seed < 16L * LastResort.ALL.size(); seed += LastResort.ALL.size()) {
-            assertThat(Simulation.run(Scenario.lastResortInCells(seed), _ -> {}).violations())
-                    .isEmpty();
-        }
+    /** Seeds 18, 38 and 59 lost events while nothing suspended the silent nodes. */
+    @ParameterizedTest(name = "seed {0}")
+    @ValueSource(longs = {17, 18, 38, 59})
+    void norDoesItIfAHeadOfACellHasRenewedALease(long seed) {
+        assertThat(Simulation.run(Scenario.lastResortInCells(seed), _ -> {}).violations())
+                .isEmpty();
     }
 }

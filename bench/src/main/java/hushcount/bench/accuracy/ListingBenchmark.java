@@ -54,6 +54,11 @@ public final class ListingBenchmark implements Runnable {
     @Option(names = "--quick", description = "Score only the last day, one minute in 13, and no day without prices.")
     private boolean quick;
 
+    @Option(
+            names = "--imported",
+            description = "Take the first day for an imported one, so that the next is planned across a day between.")
+    private boolean imported;
+
     @Override
     public void run() {
         Shape shape =
@@ -64,7 +69,8 @@ public final class ListingBenchmark implements Runnable {
         for (int day = 0; day < days; day++) {
             System.err.printf("Day %d of %d%n", day + 1, days);
             Figures ofDay = new Figures();
-            before = measure(model.onDay(day), seed * days + day, before, day == days - 1, ofDay);
+            Model ofToday = model.onDay(imported && day > 0 ? day + 1 : day);
+            before = measure(ofToday, seed * days + day, before, day == days - 1, ofDay);
             figures.put("day_" + (day + 1), ofDay);
         }
         figures.print();

@@ -42,7 +42,8 @@ final class TrafficOptions {
             order = 11,
             paramLabel = "N",
             converter = Amounts.Quantity.class,
-            description = "Listeners a day (default: 40M, but 20k for a file with no --rate or --schedule).")
+            description =
+                    "Listeners a day (default: 40M, or 250M for global, but 20k for a file with no --rate or --schedule).")
     @Nullable
     Double listeners;
 

@@ -36,6 +36,7 @@ final class GroupOffsets implements ConsumerRebalanceListener {
     private final Refusals refusals;
     private String announcedTopicId = "";
     private boolean assigned;
+    private int newStarts;
 
     GroupOffsets(
             Consumer<?, ?> consumer, TopicIdentity topic, Positions positions, Bookmark bookmark, Refusals refusals) {
@@ -49,6 +50,11 @@ final class GroupOffsets implements ConsumerRebalanceListener {
     /** False until the group has dealt out its partitions, and while it does so again. */
     boolean isAssigned() {
         return assigned;
+    }
+
+    /** How often the topic was, or may have been, found to be a new one. */
+    int newStarts() {
+        return newStarts;
     }
 
     /** Of each partition that has no offset. */
@@ -72,6 +78,10 @@ final class GroupOffsets implements ConsumerRebalanceListener {
      */
     void begin() {
         Map<TopicPartition, OffsetAndMetadata> first = firstOffsets();
+        if (!topic.isKnown()) {
+            // This commit would hide that they were gone.
+            moveTo(first);
+        }
         try {
             commit(first);
         } catch (KafkaException e) {
@@ -111,6 +121,7 @@ final class GroupOffsets implements ConsumerRebalanceListener {
             return false;
         }
         announceNewTopic();
+        newStarts++;
         positions.startOver(consumer.assignment());
         consumer.assignment().forEach(partition -> consumer.seek(partition, 0));
         return true;
@@ -160,6 +171,7 @@ final class GroupOffsets implements ConsumerRebalanceListener {
     private void watchTopic() {
         try {
             startOverIfTopicChanged();
+            var _ = readAgainWhereOffsetsAreGone();
         } catch (KafkaException e) {
             if (!Kafka.isOutage(e)) {
                 throw e;
@@ -174,13 +186,56 @@ final class GroupOffsets implements ConsumerRebalanceListener {
         try {
             refusals.store();
             startOverIfTopicChanged();
-            commit(positions.toCommit(partitions -> consumer.committed(partitions, COMMIT_PATIENCE)));
-            positions.noteCommitted();
+            if (!readAgainWhereOffsetsAreGone()) {
+                commit(positions.toCommit(partitions -> consumer.committed(partitions, COMMIT_PATIENCE)));
+                positions.noteCommitted();
+            }
         } catch (KafkaException e) {
             noteIfPassing(e);
         } catch (IOException e) {
             throw new Failure("cannot write the refused events", e);
         }
+    }
+
+    /**
+     * Without topic ids, the only sign of a topic that was made again is that Kafka deletes its groups' offsets with the old one. Such
+     * partitions begin as after a restart, which at worst brings duplicates. Tells whether there were any.
+     */
+    private boolean readAgainWhereOffsetsAreGone() {
+        if (topic.isKnown()) {
+            return false;
+        }
+        Set<TopicPartition> gone = new HashSet<>(consumer.assignment());
+        Map<TopicPartition, OffsetAndMetadata> committed = consumer.committed(gone, COMMIT_PATIENCE);
+        gone.removeIf(partition -> committed.get(partition) != null);
+        if (gone.isEmpty()) {
+            return false;
+        }
+        try {
+            Map<TopicPartition, OffsetAndMetadata> first = firstOffsets();
+            // Other members must still find their own offsets gone.
+            first.keySet().retainAll(gone);
+            moveTo(first);
+            newStarts++;
+            commit(first);
+            Progress.note(
+                    "The group has lost offsets, as when its topic is made again. Those partitions are read again.");
+        } catch (Failure e) {
+            if (!e.mayPass()) {
+                throw e;
+            }
+            Progress.note("Waiting for the cluster: " + e.getMessage());
+        } catch (KafkaException e) {
+            noteIfPassing(e);
+        }
+        return true;
+    }
+
+    private void moveTo(Map<TopicPartition, OffsetAndMetadata> offsets) {
+        positions.forget(offsets.keySet());
+        consumer.assignment().stream()
+                .filter(offsets::containsKey)
+                .forEach(partition -> consumer.seek(partition, offsets.get(partition)));
     }
 
     private void commit(Map<TopicPartition, OffsetAndMetadata> offsets) {

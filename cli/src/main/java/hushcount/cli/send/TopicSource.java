@@ -63,10 +63,6 @@ final class TopicSource implements Source {
             // The first contact, which names a missing topic or login better than the admin would.
             kafka.partitions(consumer, options.topic());
             TopicIdentity topic = TopicIdentity.of(admin, options.topic());
-            if (!topic.isKnown()) {
-                Progress.note("These brokers give topics no ids, as Kafka before 2.8 does. If the topic is deleted and"
-                        + " made again, its first records can be lost unseen, so read it in a new --group then.");
-            }
             refuseCompaction(admin);
             try (ClusterBookmark bookmark = new ClusterBookmark(api, group.name(), topic)) {
                 Run run = new Run(consumer, topic, bookmark, destination);
@@ -108,7 +104,7 @@ final class TopicSource implements Source {
         private final GroupOffsets offsets;
         private final TopicReader reader;
         private Map<TopicPartition, Long> ends;
-        private String topicIdOfEnds;
+        private int newStartsOfEnds;
 
         Run(Consumer<byte[], byte[]> consumer, TopicIdentity topic, Bookmark bookmark, Destination destination) {
             this.consumer = consumer;
@@ -117,7 +113,6 @@ final class TopicSource implements Source {
             offsets = new GroupOffsets(consumer, topic, positions, bookmark, refusals);
             reader = new TopicReader(consumer, offsets, positions, records, destination);
             ends = presentEnds();
-            topicIdOfEnds = topic.id();
         }
 
         void rehearse() throws IOException {
@@ -136,7 +131,7 @@ final class TopicSource implements Source {
             do {
                 readToEnd();
                 offsets.commitAll();
-            } while (!stopping && !topicIdOfEnds.equals(topic.id()));
+            } while (!stopping && newStartsOfEnds != offsets.newStarts());
         }
 
         private void readToEnd() throws IOException {
@@ -153,9 +148,9 @@ final class TopicSource implements Source {
 
         /** Those that the topic had at the start, or when it was found to be a new one. */
         private Map<TopicPartition, Long> ends() {
-            if (!topicIdOfEnds.equals(topic.id())) {
+            if (newStartsOfEnds != offsets.newStarts()) {
                 ends = presentEnds();
-                topicIdOfEnds = topic.id();
+                newStartsOfEnds = offsets.newStarts();
             }
             return ends;
         }

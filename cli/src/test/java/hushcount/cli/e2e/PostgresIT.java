@@ -38,13 +38,14 @@ class PostgresIT {
     private Instant now = Instant.parse("2026-03-05T23:30:00Z");
     private int listeners;
 
+    /** At a tenth of this epsilon, the tallies' noise withholds the ratio in about one run of eight. */
     @Test
     void theTablesFollowTheClusterThroughFaults(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path work) throws Exception {
         try (PostgresServer server = new PostgresServer();
                 LocalCluster started = LocalCluster.builder(work.resolve("cluster"))
                         .nodes(1)
                         .settings(SettingsToml.parse("""
-                                privacy.epsilon = 20
+                                privacy.epsilon = 200
                                 estimate = { share = 0.5, by = [] }
                                 caps = { points = 8, per_key = 2 }
                                 rollups = [

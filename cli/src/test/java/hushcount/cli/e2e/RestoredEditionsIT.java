@@ -4,6 +4,7 @@ import static java.time.Duration.ofHours;
 import static java.time.Duration.ofMinutes;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.cli.api.Api;
 import hushcount.cli.api.CatalogueUpload;
 import hushcount.fixtures.Lengthy;
 import hushcount.formats.Json;
@@ -12,10 +13,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
 
 /** A restored day reads as it did, although the cluster's catalogue had forgotten the edition that it was counted with. */
 @Lengthy
@@ -107,6 +110,18 @@ class RestoredEditionsIT {
                             .asLong(-1))
                     .as("an album that the day's catalogue lacked")
                     .isNotZero();
+
+            drill.run("admin", "catalogue", "remove", "--forget").ok();
+            Api reader = drill.cluster.api(drill.node("n1"), seesAhead);
+            String question = "/v1/counts?region=US&since=1d&minute=2026-03-06&album=";
+            JsonNode lacked = reader.read(question + "Late").require();
+            assertThat(lacked.required("count").asLong()).isZero();
+            assertThat(List.of("incomplete", "change_incomplete"))
+                    .as("once the day's catalogue is gone")
+                    .allMatch(mark -> lacked.path(mark).asBoolean(false));
+            JsonNode listed = reader.read(question + "First").require();
+            assertThat(listed.required("listed").asBoolean()).isTrue();
+            assertThat(listed.required("incomplete").asBoolean()).isFalse();
         }
     }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.cli.api.Failure;
 import hushcount.cli.send.ModelTopic.Place;
+import hushcount.fixtures.KnownBug;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -34,8 +35,23 @@ class CommitReasonsTest {
 
     @Test
     void everyCommittedOffsetHasAReasonAndTheRightOptionsReachTheEnd() throws IOException {
+        checkHistories(true, false);
+    }
+
+    @Test
+    void withoutTopicIdsNoRecordThatIsStillThereIsPassedOver() throws IOException {
+        checkHistories(false, true);
+    }
+
+    @Test
+    @KnownBug(ids = "L1075", shownBy = "committed without a reason")
+    void withoutTopicIdsWhatANewTopicHasDeletedIsReportedToo() throws IOException {
+        checkHistories(false, false);
+    }
+
+    private static void checkHistories(boolean hasIds, boolean excusesDeleted) throws IOException {
         for (int seed = 0; seed < SEEDS; seed++) {
-            History history = new History(seed);
+            History history = new History(seed, hasIds, excusesDeleted);
             for (int step = 0; step < STEPS; step++) {
                 history.takeAnyStep();
                 history.checkReasons();
@@ -52,6 +68,8 @@ class CommitReasonsTest {
 
     private static final class History {
         private final int seed;
+        private final boolean hasIds;
+        private final boolean excusesDeleted;
         private final Random random;
         private final ModelTopic topic;
         private final LaggingBookmark bookmark = new LaggingBookmark();
@@ -63,13 +81,17 @@ class CommitReasonsTest {
         private boolean hasFoundEvent;
         private Connector connector;
 
-        History(int seed) throws IOException {
+        /** @param excusesDeleted whether a topic that was made again may have deleted records unseen */
+        History(int seed, boolean hasIds, boolean excusesDeleted) throws IOException {
+            this.hasIds = hasIds;
+            this.excusesDeleted = excusesDeleted;
             this.seed = seed;
             random = new Random(seed);
             topic = new ModelTopic(random);
             connector = anyConnector();
             while (topic.groupOffsets.isEmpty()) {
                 connector.poll();
+                connector.offsets.keepUp();
             }
             bookmark.saveIfDue();
         }
@@ -111,7 +133,9 @@ class CommitReasonsTest {
         }
 
         void checkReasons() {
-            topic.groupOffsets.forEach((partition, committed) -> assertThat(LongStream.range(0, committed.offset())
+            topic.groupOffsets.forEach((partition, committed) -> assertThat(LongStream.range(
+                                    excusesDeleted && topic.generation > 0 ? topic.earliest(partition) : 0,
+                                    committed.offset())
                             .mapToObj(offset -> new Place(topic.generation, partition.partition(), offset))
                             .filter(place -> !accounted.contains(place) && !(hasFoundEvent && filtered.contains(place)))
                             .toList())
@@ -153,7 +177,8 @@ class CommitReasonsTest {
                 options.conditions = List.of("kind=" + wantedKind);
                 var rules = new RecordReader.Rules(
                         RowRules.fixed(options, List.of("track"), true), null, false, keepsRefused);
-                var identity = new TopicIdentity(ModelTopic.NAME, "kafka", _ -> new Uuid(1, topic.generation));
+                var identity = new TopicIdentity(
+                        ModelTopic.NAME, "kafka", _ -> hasIds ? new Uuid(1, topic.generation) : Uuid.ZERO_UUID);
                 Positions positions = new Positions(new Mark(wantedKind));
                 bookmark.belongTo(identity);
                 offsets = new GroupOffsets(member, identity, positions, bookmark, new RefusalSamples(""));

@@ -61,6 +61,10 @@ final class ModelTopic {
         return logs.get(partition).size();
     }
 
+    long earliest(TopicPartition partition) {
+        return earliest.get(partition);
+    }
+
     void deleteSome() {
         TopicPartition partition = anyPartition();
         earliest.put(partition, random.nextLong(earliest.get(partition), end(partition) + 1));
@@ -132,6 +136,11 @@ final class ModelTopic {
         @Override
         public synchronized void seek(TopicPartition partition, long offset) {
             positions.put(partition, offset);
+        }
+
+        @Override
+        public synchronized void seek(TopicPartition partition, OffsetAndMetadata offset) {
+            seek(partition, offset.offset());
         }
 
         @Override

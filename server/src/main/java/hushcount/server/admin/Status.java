@@ -45,6 +45,9 @@ public record Status(
     /** The problem of a halted cluster that has a store. */
     public static final String NO_BACKUP_WHILE_HALTED = "nothing is backed up until the halt ends";
 
+    /** How the problem begins that lasts from {@code abandon-day} until midnight. */
+    public static final String DAY_IS_ABANDONED = "the day was abandoned";
+
     /** Whether all is in place, so that any one node may be stopped next. */
     public boolean settled() {
         return withheld == null

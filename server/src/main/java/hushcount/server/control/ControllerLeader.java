@@ -159,6 +159,7 @@ final class ControllerLeader {
             log.commit(Fencing.lift(state(), heartbeat).filter(_ -> hasHeardAllThatRun()));
         }
         log.commit(Fencing.lift(state(), office.leases()).filter(_ -> hasHeardAllThatRun()));
+        log.commit(Fencing.reinstate(state(), nodeReports).filter(_ -> hasHeardAllThatRun()));
         OptionalLong now = now();
         log.commit(expiry.observe(state(), lagMillis(now), steadyMillis()));
         sendMark();
@@ -282,6 +283,7 @@ final class ControllerLeader {
                 diagnosis.problems(),
                 null,
                 null);
+        status = diagnosis.withAbandonedDay(status);
         return new ShrunkGroups(
                         state().topology(),
                         nodeReports,

@@ -18,6 +18,7 @@ import hushcount.server.identity.Token;
 import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
 import hushcount.server.view.ClusterView;
+import hushcount.server.view.Origin;
 import hushcount.server.view.Progress;
 import hushcount.server.view.RealTime;
 import hushcount.server.view.View;
@@ -27,6 +28,7 @@ import hushcount.wire.Greeting;
 import hushcount.wire.Ingest;
 import hushcount.wire.Payload;
 import hushcount.wire.RouteTable;
+import hushcount.wire.Verdict;
 import hushcount.wire.Verdicts;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -240,15 +242,31 @@ public final class IngestService implements AutoCloseable {
             String source, EventBuffer buffer, Duration patience, Consumer<CompletableFuture<?>> heldUntil)
             throws InterruptedException {
         try {
+            Origin origin = view().topology().origin();
             CompletableFuture<Verdicts> sent = engine().send(buffer);
             heldUntil.accept(sent);
             Verdicts verdicts = awaitVerdicts(sent, buffer.size(), patience);
+            View view = view();
+            if (!view.topology().origin().equals(origin)) {
+                withdrawAbandoned(verdicts, view);
+            }
             count("http", source, List.of(verdicts));
             return verdicts;
         } catch (IngestException | ExecutionException e) {
             LOG.error("The engine that forwards events has failed, and will be replaced", e);
             // Some may have been counted, so each gets "retry".
             return new Verdicts(buffer.size());
+        }
+    }
+
+    /** Sound shards answer at once, and the day may be abandoned while the request still waits for a lost one. */
+    private static void withdrawAbandoned(Verdicts verdicts, View view) {
+        for (int event = 0; event < verdicts.size(); event++) {
+            if (verdicts.verdict(event).acknowledged()
+                    && verdicts.minute(event) < view.topology().origin().firstMinute()
+                    && !(view.standing(verdicts.minute(event)) instanceof View.Published)) {
+                verdicts.set(event, Verdict.RETRY);
+            }
         }
     }
 

@@ -63,6 +63,7 @@ public final class Node implements AutoCloseable {
         if (Files.exists(directory.data())) {
             FileIdentity.requireKeptIn(directory.data());
         }
+        CopiedFiles.sync(directory);
         Node node = new Node();
         try {
             node.wire(directory, Json.read(Files.readAllBytes(directory.config()), NodeConfig.class), bind, metrics);

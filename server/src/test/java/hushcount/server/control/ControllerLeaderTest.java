@@ -43,6 +43,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -257,6 +258,22 @@ class ControllerLeaderTest implements Peers {
         restart();
         assertThat(posted().halted()).isFalse();
         assertThat(posted().nextMinute()).isEqualTo(FIRST_MINUTE + 60 + 1440);
+    }
+
+    @Test
+    void theStatusNamesAnAbandonedDayUntilCountingResumes() throws Exception {
+        restartFromCopies(List.of("n1", "n2"));
+        closeMinute();
+        assertThat(leadership.status().problems()).noneMatch(problem -> problem.contains("abandoned"));
+
+        order(new AdminRequest.AbandonDay(LocalDate.parse("2026-03-05")));
+        restart();
+        assertThat(leadership.status().problems())
+                .contains(
+                        "the day was abandoned, so events get `retry` until counting resumes at 2026-03-07T00:00:00Z");
+
+        order(new AdminRequest.SetClock(Instant.parse("2026-03-07T00:00:00Z")));
+        assertThat(leadership.status().problems()).noneMatch(problem -> problem.contains("abandoned"));
     }
 
     @Test

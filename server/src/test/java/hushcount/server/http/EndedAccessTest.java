@@ -15,7 +15,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** Requests that were let in before their token ended. */
+/** Requests that were let in before their token, or their day, ended. */
 class EndedAccessTest extends WithStagedNode {
     @Test
     void aStreamEndsOnceItsNodeHasBeenCutOffForAMinute() throws Exception {
@@ -47,6 +47,20 @@ class EndedAccessTest extends WithStagedNode {
                 .collect(Collectors.joining("\n"));
         assertThat(node.post("ingest", "/v1/events", IngestTest.NDJSON, events).status())
                 .isEqualTo(200);
+    }
+
+    @Test
+    void anAnswerAcknowledgesNothingOfADayThatWasAbandonedMeanwhile() throws Exception {
+        node.whenJudging = () -> {
+            node.controller.published = StagedController.minute("2026-03-06T00:00:00Z");
+            node.controller.firstOfOrigin = StagedController.minute("2026-03-07T00:00:00Z");
+            node.controller.announce();
+        };
+        assertThat(node.post("ingest", "/v1/events", IngestTest.NDJSON, IngestTest.event("e"))
+                        .json()
+                        .required("results")
+                        .findValuesAsString("status"))
+                .containsExactly("retry");
     }
 
     @Test

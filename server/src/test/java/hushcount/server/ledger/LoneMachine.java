@@ -4,6 +4,7 @@ import static hushcount.server.ledger.Fixtures.GENESIS;
 import static hushcount.server.ledger.Fixtures.rules;
 
 import hushcount.env.Environment;
+import hushcount.env.Urgency;
 import hushcount.server.ledger.leader.Proposer;
 import hushcount.server.ledger.protocol.Committed;
 import hushcount.server.ledger.protocol.JudgedEntry;
@@ -22,11 +23,15 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
 /** A leader's machine without Raft. */
 final class LoneMachine implements VerdictContract.Shard {
     final LedgerMachine machine;
+    /** Of the thread that applied the entries. */
+    final AtomicInteger highestPriority = new AtomicInteger();
+
     volatile boolean hasTooMuchUnwritten;
 
     private final JudgingThreads threads = new JudgingThreads(Environment.SYSTEM);
@@ -51,7 +56,11 @@ final class LoneMachine implements VerdictContract.Shard {
         log = leader.logOn(stub(Replica.class, (_, _, proposal) -> {
             byte[] entry = (byte[]) proposal[0];
             follower.apply(JudgedEntry.decode(entry)).orElseThrow().chunks().forEach(outbox);
-            return CompletableFuture.completedFuture(leader.apply(0, entry));
+            // As Raft ranks a follower's thread for each entry.
+            Urgency.BULK.adopt();
+            byte[] answer = leader.apply(0, entry);
+            highestPriority.accumulateAndGet(Thread.currentThread().getPriority(), Math::max);
+            return CompletableFuture.completedFuture(answer);
         }));
     }
 

@@ -4,6 +4,7 @@ import static hushcount.server.ledger.Fixtures.DAY;
 import static hushcount.server.ledger.Fixtures.NOON;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.env.Urgency;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Caps;
 import hushcount.server.ledger.Fixtures.Event;
@@ -42,6 +43,9 @@ class StarvedUpkeepTest {
                 send(shard);
                 assertThat(shard.machine.backlog(0).filesPressure()).isLessThan(2.5);
             }
+            assertThat(shard.highestPriority.get())
+                    .as("the rank in which it kept the other shards from their upkeep")
+                    .isEqualTo(Urgency.VERDICT.priority());
         }
     }
 

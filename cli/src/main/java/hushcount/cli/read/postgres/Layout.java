@@ -102,6 +102,19 @@ record Layout(List<String> fields, String item, Map<String, List<String>> scope)
             WHERE (read_via = 'table') = (NOT {{hides_tracks_from_all}} AND hushcount_planned_unbound({{needs_see_ahead}})
                 AND (SELECT hushcount_unbound(current_user, {{needs_see_ahead}})))""";
 
+    private static final String COLUMNS_OF_PERIOD = """
+            {{key}}, %s, {{answer}},
+            missing_minutes + %s - (extract(epoch FROM last_minute - first_minute) / 60)::integer AS missing_minutes,
+            delayed_as_of, {{listed_parts}}""";
+
+    /** The second runs as its caller, so that the incidents are the caller's. */
+    private static final String FUNCTIONS_OF_TRACK = """
+            CREATE FUNCTION hushcount_%1$s_of(name, text) RETURNS SETOF %1$s_rows {{as_owner}} AS {{quote}}
+                SELECT * FROM %1$s_rows WHERE {{item}} = $2 AND (SELECT hushcount_shows($1, $2)) {{quote}};
+            CREATE FUNCTION %1$s_of(text) RETURNS SETOF %1$s LANGUAGE sql STABLE SET search_path FROM CURRENT AS {{quote}}
+                SELECT {{columns_of_%1$s}}
+                FROM (SELECT first_minute AS period_start, * FROM hushcount_%1$s_of(current_user, $1)) r, {{marks}} {{quote}}""";
+
     boolean hasItem() {
         return fields.contains(item);
     }
@@ -190,6 +203,11 @@ record Layout(List<String> fields, String item, Map<String, List<String>> scope)
             case "function_of_latest" -> sql(FUNCTION_OF_FIGURES.formatted("latest", "true"));
             case "function_of_hourly" -> sql(FUNCTION_OF_FIGURES.formatted("hourly", "first_minute = $2"));
             case "function_of_daily" -> sql(FUNCTION_OF_FIGURES.formatted("daily", "first_minute = $2"));
+            case "columns_of_hourly" -> sql(COLUMNS_OF_PERIOD.formatted("period_start AS hour", 59));
+            case "columns_of_daily" ->
+                sql(COLUMNS_OF_PERIOD.formatted("(period_start AT TIME ZONE 'UTC')::date AS day", 1439));
+            case "track_of_hourly" -> sql(FUNCTIONS_OF_TRACK.formatted("hourly"));
+            case "track_of_daily" -> sql(FUNCTIONS_OF_TRACK.formatted("daily"));
             case "shown_of_latest" -> sql(SHOWN_FIGURES.formatted("latest"));
             case "shown_of_hourly" -> sql(SHOWN_FIGURES.formatted("hourly"));
             case "shown_of_daily" -> sql(SHOWN_FIGURES.formatted("daily"));

@@ -16,9 +16,16 @@ CREATE INDEX ON label_rows (first_minute);
 CREATE TABLE listed_keys ({{key_columns}});
 CREATE INDEX ON listed_keys ({{item}});
 
+-- As in tables.sql.
+ALTER TABLE labels ENABLE ROW LEVEL SECURITY;
+ALTER TABLE label_days ENABLE ROW LEVEL SECURITY;
+ALTER TABLE label_values ENABLE ROW LEVEL SECURITY;
+ALTER TABLE label_rows ENABLE ROW LEVEL SECURITY;
+ALTER TABLE listed_keys ENABLE ROW LEVEL SECURITY;
+
 -- It has a row for each track, value and day, also where none has been fetched, so that a sum knows what it lacks. For the same
 -- reason each track and day has a row of nulls, which stands for the values that were never listed.
-CREATE VIEW label_grid AS
+CREATE VIEW label_grid WITH (security_invoker) AS
 SELECT *
 FROM (SELECT label, {{item}}, bool_and(embargoed) AS embargoed FROM catalogue_rows JOIN labels USING (label) GROUP BY 1, 2) t
 CROSS JOIN (SELECT whole{{others}} FROM label_values UNION ALL SELECT true{{no_others}} WHERE {{has_others}}) v
@@ -42,6 +49,15 @@ CREATE FUNCTION hushcount_label_day(name, text, timestamptz) RETURNS SETOF label
 CREATE VIEW label_daily AS
 SELECT d.label, {{key}}, (period_start AT TIME ZONE 'UTC')::date AS day, {{answer}}, missing_minutes, delayed_as_of, {{whole_parts}}
 FROM hushcount_label_days(current_user) d, hushcount_label_day(current_user, d.label, d.period_start) r, {{marks}};
+
+-- One track's rows by its index, which a label's condition on the views cannot use. The track is sought among the reader's own
+-- records, since the pages that a search of the whole catalogue reads would confirm a guess at a hidden id.
+CREATE FUNCTION hushcount_shows(name, text) RETURNS boolean {{as_owner}} AS {{quote}}
+    SELECT NOT {{hides_tracks_from_all}} AND hushcount_unbound($1, false) OR $2 = ANY (ARRAY(
+        SELECT {{item}} FROM hushcount_records($1, false) UNION ALL SELECT {{item}} FROM hushcount_records($1, true))) {{quote}};
+
+{{track_of_hourly}};
+{{track_of_daily}};
 
 GRANT SELECT ON label_daily TO PUBLIC;
 

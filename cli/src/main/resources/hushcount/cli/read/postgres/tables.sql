@@ -47,3 +47,14 @@ CREATE INDEX ON hourly_rows ({{leading}}, first_minute);
 CREATE INDEX ON hourly_rows (first_minute);
 CREATE INDEX ON daily_rows ({{leading}}, first_minute);
 CREATE INDEX ON daily_rows (first_minute);
+
+-- Without a policy, a broad grant such as ON ALL TABLES gives no row of these. Their owner is not bound.
+ALTER TABLE hushcount_periods ENABLE ROW LEVEL SECURITY;
+ALTER TABLE readers ENABLE ROW LEVEL SECURITY;
+ALTER TABLE catalogue_rows ENABLE ROW LEVEL SECURITY;
+ALTER TABLE catalogue_out ENABLE ROW LEVEL SECURITY;
+ALTER TABLE catalogue_ahead ENABLE ROW LEVEL SECURITY;
+ALTER TABLE incident_rows ENABLE ROW LEVEL SECURITY;
+ALTER TABLE latest_rows ENABLE ROW LEVEL SECURITY;
+ALTER TABLE hourly_rows ENABLE ROW LEVEL SECURITY;
+ALTER TABLE daily_rows ENABLE ROW LEVEL SECURITY;

@@ -50,15 +50,9 @@ CREATE VIEW latest AS
 SELECT {{key}}, last_minute AS minute, {{answer}}, {{listed_parts}}
 FROM {{shown_of_latest}};
 
-CREATE VIEW hourly AS
-SELECT {{key}}, period_start AS hour, {{answer}},
-    missing_minutes + 59 - (extract(epoch FROM last_minute - first_minute) / 60)::integer AS missing_minutes, delayed_as_of, {{listed_parts}}
-FROM {{shown_of_hourly}};
+CREATE VIEW hourly AS SELECT {{columns_of_hourly}} FROM {{shown_of_hourly}};
 
-CREATE VIEW daily AS
-SELECT {{key}}, (period_start AT TIME ZONE 'UTC')::date AS day, {{answer}},
-    missing_minutes + 1439 - (extract(epoch FROM last_minute - first_minute) / 60)::integer AS missing_minutes, delayed_as_of, {{listed_parts}}
-FROM {{shown_of_daily}};
+CREATE VIEW daily AS SELECT {{columns_of_daily}} FROM {{shown_of_daily}};
 
 ALTER TABLE hushcount_export ENABLE ROW LEVEL SECURITY;
 CREATE POLICY readers ON hushcount_export FOR SELECT USING (EXISTS (SELECT FROM hushcount_rights(current_user)));

@@ -222,6 +222,25 @@ class ObjectStoreIT {
     }
 
     @Test
+    void aWholeDayThatWasSavedByHandIsRestoredBesideTheStoresPartOfIt() throws IOException {
+        try (Drill drill = start(1, "")) {
+            drill.playMinute();
+            awaitBackup(drill);
+            Files.delete(drill.node("n1").directory().storeCredentials());
+            playMinuteWithoutTheStore(drill);
+            drill.await(
+                    "the backup by hand",
+                    () -> operator(drill, "backup", store.url).out().contains("2026-03-05 is backed up"));
+
+            loseEveryMachine(drill);
+            ObjectStore.giveCredentials(drill.node("n1"));
+            assertThat(operator(drill, "restore", store.url).ok())
+                    .contains("up to " + START + ", is restored", "2026-03-05 is restored");
+            drill.assertUnchanged();
+        }
+    }
+
+    @Test
     void aSecondLossRestoresTheAbandonedDayAndChoosesNoHistoryUnasked() throws IOException {
         try (Drill drill = start(1, "")) {
             String confirm = "--confirm=restore,abandon-day,give-up-days,take-over-store";
@@ -454,12 +473,16 @@ class ObjectStoreIT {
             drill.restartAll(drill::saveFolder);
             drill.awaitSettled();
             drill.run("admin", "token", "revoke", "analyst").ok();
-            drill.await("the store's mark", () -> !store.names("revoked/").isEmpty());
+            drill.run("admin", "new-join-secret").ok();
+            drill.await("the store's marks", () -> store.names("revoked/").size() == 2);
 
             drill.restartAll(drill::putFolderBack);
             drill.awaitWithheld("are copies");
             drill.await("the refusal", () -> drill.readStatus(START) == 401);
             assertThat(drill.run("admin", "token", "list").ok()).contains("ingest");
+            drill.await(
+                    "the retirement",
+                    () -> drill.run("admin", "audit").ok().contains("retire-certificates join secrets"));
 
             // These folders may as well be a rehearsal's, beside originals that obey the store's marks.
             Set<String> marks = store.names("revoked/");

@@ -250,7 +250,8 @@ class TablesTest {
         List<String> expected = new ArrayList<>();
         records.forEach(record -> expected.add("title|" + record.title()));
         for (String track : tracks) {
-            List.of("latest", "hourly", "daily").forEach(view -> expected.add(view + "|" + track));
+            List.of("latest", "hourly", "daily", "hourly_of", "daily_of")
+                    .forEach(view -> expected.add(view + "|" + track));
             for (String item : own) {
                 expected.add("looked up|" + item + " in " + track);
             }
@@ -263,6 +264,8 @@ class TablesTest {
                         SELECT 'title', title FROM catalogue
                         UNION ALL SELECT 'latest', track FROM latest UNION ALL SELECT 'hourly', track FROM hourly
                         UNION ALL SELECT 'daily', track FROM daily
+                        UNION ALL SELECT 'hourly_of', track FROM generate_series(0, 5) n, hourly_of('t' || n)
+                        UNION ALL SELECT 'daily_of', track FROM generate_series(0, 5) n, daily_of('t' || n)
                         UNION ALL SELECT 'looked up', track || ' ' || region FROM (
                             SELECT DISTINCT track, region FROM label_daily WHERE figure IS NOT NULL) found
                         UNION ALL SELECT DISTINCT 'label', label || ' ' || track FROM label_daily""")).as(role).containsExactlyInAnyOrderElementsOf(expected);
@@ -319,6 +322,7 @@ class TablesTest {
             assertThat(rowsFor("harbour", """
                     SELECT role FROM unnest('{harbour,planner,hushcount}'::name[]) role
                     WHERE EXISTS (SELECT FROM hushcount_latest(role, NULL))
+                        OR EXISTS (SELECT FROM hushcount_daily_of(role, 't2'))
                         OR EXISTS (SELECT FROM hushcount_label_day(role, 'Rival', '2026-03-05Z'))""")).containsExactly("harbour");
 
             String tracks = "SELECT track FROM daily UNION ALL SELECT track FROM catalogue ORDER BY 1";
@@ -331,6 +335,24 @@ class TablesTest {
             assertThat(harbour.query(row -> row.getString(1), "EXECUTE while_unbound"))
                     .containsExactly("t2", "t2");
         }
+    }
+
+    @Test
+    void aGrantOfAllTablesGivesNoRow() throws IOException {
+        source.records = List.of(new Entry("t1", "Out", "Rival", "1999"), new Entry("t2", "Not", "Rival", "2027"));
+        try (Exporter exporter = new Exporter(MIDNIGHT - 1, "Rival")) {
+            exporter.walkTo(MIDNIGHT);
+            exporter.finish();
+        }
+        rows("INSERT INTO readers VALUES ('rival', 'Rival'); GRANT SELECT ON ALL TABLES IN SCHEMA " + schema
+                + " TO stranger");
+
+        assertThat(rows("SELECT tablename FROM pg_tables WHERE schemaname = current_schema() AND NOT rowsecurity"))
+                .isEmpty();
+        assertThat(rows("SELECT table_name FROM information_schema.tables WHERE table_schema = current_schema()"))
+                .contains("daily_rows", "label_grid")
+                .allSatisfy(table -> assertThat(rowsFor("stranger", "SELECT 1 FROM " + table))
+                        .isEmpty());
     }
 
     @Test
@@ -412,7 +434,7 @@ class TablesTest {
         source.records = List.of(new Entry("t1", "Listed", "Harbour", "1999"));
         String qualities = """
                 SELECT DISTINCT region, quality, high IS NULL FROM (
-                    SELECT region, quality, high FROM daily
+                    SELECT region, quality, high FROM daily UNION ALL SELECT region, quality, high FROM daily_of('t1')
                     UNION ALL SELECT region, quality, high FROM hourly WHERE hour < '2026-03-06Z'
                     UNION ALL SELECT region, (hushcount_sum(parts)).quality, (hushcount_sum(parts)).high FROM label_daily
                         WHERE region IS NOT NULL GROUP BY region) marked ORDER BY region""";

@@ -1,6 +1,7 @@
 package hushcount.privacy.estimate.filter;
 
 import java.util.List;
+import java.util.function.IntPredicate;
 
 /**
  * Finds the minutes in which a group's listeners had all run out of points. Nothing counts then, so no ratio can scale a key's count up
@@ -16,24 +17,39 @@ final class DrySpells {
     /** Its listeners still had points if they went on to have this share of its counted events counted. */
     private static final double WENT_ON = 0.1;
 
+    /** Points do not come back, so where the ratio falls under this part of the span's, other listeners are being counted. */
+    private static final double RATIO_OF_SAME_LISTENERS = 0.5;
+
     private DrySpells() {}
 
     /**
      * The events of a period that may have been refused in such minutes.
      *
      * @param mostForPoints the most events that can have been refused for want of points, and not for repeats
+     * @param lostRepeats whether a piece's refusals were mostly repeats. Its ratio then falls too, once the fans have had enough.
      */
-    static double refusedIn(List<Traffic> pieces, Bursts bursts, double mostForPoints) {
+    static double refusedIn(List<Traffic> pieces, Bursts bursts, double mostForPoints, IntPredicate lostRepeats) {
         double refused = 0;
         double countedLater = 0;
         for (int i = pieces.size() - 1; i >= 0; i--) {
             Traffic piece = pieces.get(i);
             if (piece.kept().mean() < LEAST_KEPT
-                    || (bursts.riseOf(i) >= STEEP_RISE && countedLater < WENT_ON * piece.counted())) {
+                    || (bursts.riseOf(i) >= STEEP_RISE
+                            && (countedLater < WENT_ON * piece.counted()
+                                    || (onlyOthersWentOn(pieces, i) && !lostRepeats.test(i))))) {
                 refused += piece.events().mean() - piece.counted();
             }
             countedLater += piece.counted();
         }
         return Math.min(refused, mostForPoints);
+    }
+
+    private static boolean onlyOthersWentOn(List<Traffic> pieces, int steep) {
+        Traffic piece = pieces.get(steep);
+        double ofSameListeners = pieces.subList(steep + 1, pieces.size()).stream()
+                .takeWhile(later -> later.ratio() >= RATIO_OF_SAME_LISTENERS * piece.ratio())
+                .mapToDouble(Traffic::counted)
+                .sum();
+        return ofSameListeners < WENT_ON * piece.counted();
     }
 }

@@ -34,6 +34,12 @@ final class RepeatReader {
     /** Repeats are common once this share of the counted events was played on keys that their listeners played up to the cap. */
     private static final double COMMON_FILLING = 0.6;
 
+    /** Some minutes' refusals are taken for repeats once the events on such keys come to this share of their counted ones. */
+    private static final double TELLING_FILLING = 0.15;
+
+    /** So they are where the activity leaves this share of them unexplained. It always explains too little. */
+    private static final double TELLING_UNEXPLAINED = 0.75;
+
     /** Under a lower cap on one key, to fill it is no sign of repeating. */
     private static final int LEAST_TELLING_CAP = 3;
 
@@ -149,6 +155,21 @@ final class RepeatReader {
         return minute == MIDNIGHT
                 ? 0
                 : traffic.whole(minute).events().mean() - traffic.whole(minute).counted();
+    }
+
+    /** Whether repeats explain most of what everyone lost from the last anchor up to {@code since} until this minute. */
+    boolean explainMost(int since, int minute) {
+        if (everyone != null) {
+            return everyone.explainMost(since, minute);
+        }
+        int anchor = Anchors.through(since);
+        if (demand.isKnown(minute)) {
+            return unexplained(anchor, minute) >= TELLING_UNEXPLAINED;
+        }
+        // Fans may have filled their key in an earlier span, so all of the day's filled keys count.
+        double onFilledKeys = caps.perKey() * tallies.leastFillingShare(minute) * (double) tallies.counted(minute);
+        return onFilledKeys
+                >= TELLING_FILLING * (double) tallies.between(anchor, minute).counted();
     }
 
     /** The most events that everyone has lost for want of points. The activity explains too little, so it is taken twice over. */

@@ -228,7 +228,11 @@ final class SpanEstimator implements Estimator {
             // Pacing makes the points last all day.
             unseenEvents = calibration.versions().allowsForDrySpells()
                             && !calibration.parameters().capsOf(keyIndex).paced()
-                    ? DrySpells.refusedIn(pieces, bursts, repeats.mostRefusedForPoints(minute))
+                    ? DrySpells.refusedIn(
+                            pieces,
+                            bursts,
+                            repeats.mostRefusedForPoints(minute),
+                            piece -> repeats.explainMost(cuts[piece], cuts[piece + 1]))
                     : 0;
             filter = since == MIDNIGHT && Anchors.through(minute) != MIDNIGHT
                     ? new NoiseFilter(cuts, profile, noise, keyVariance)

@@ -3,6 +3,7 @@ package hushcount.server.backup.continuous;
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
 import hushcount.server.admin.AdminRequest;
+import hushcount.server.admin.Refusal;
 import hushcount.server.admin.Status;
 import hushcount.server.admin.Ticket;
 import hushcount.server.backup.Offloads;
@@ -32,6 +33,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -225,29 +227,43 @@ public final class ContinuousBackup implements StoreNews, AutoCloseable {
     }
 
     private void exchangeRevocations(Round round) throws IOException {
-        if (!round.view().progress().holds(Progress.Hold.UNCLAIMED)) {
-            for (Token token : revocations.revivedAmong(round.view().topology().tokens(), round.bucket())) {
-                revokeAgain(token, round.view());
+        View view = round.view();
+        if (!view.progress().holds(Progress.Hold.UNCLAIMED)) {
+            for (Token token : revocations.revivedAmong(view.topology().tokens(), round.bucket())) {
+                orderAgain("the token " + token.name(), new AdminRequest.RevokeToken(token.name()), view);
             }
+            retireJoinSecretsAgain(round);
         }
         Optional<ControllerState> state = ledState.get();
-        if (state.isPresent() && mayWrite(round.view()) && mayWrite(state.get().view())) {
+        if (state.isPresent() && mayWrite(view) && mayWrite(state.get().view())) {
             requireFolder(round);
             revocations.record(round.bucket(), state.get());
         }
     }
 
-    private void revokeAgain(Token token, View view) throws IOException {
+    private void retireJoinSecretsAgain(Round round) throws IOException {
+        Optional<Instant> forgotten = revocations.retirementForgottenBy(
+                round.view().topology().roster(), round.bucket(), Instant.ofEpochMilli(env.currentTimeMillis()));
+        try {
+            if (forgotten.isPresent()) {
+                orderAgain("a join secret", new AdminRequest.RetireJoinSecrets(forgotten.get(), false), round.view());
+            }
+        } catch (CompletionException e) {
+            // Nodes that were put back with the old secret would all be cut off. A later round asks again.
+            if (!(e.getCause() instanceof Refusal refusal && refusal.status() == 409)) {
+                throw e;
+            }
+        }
+    }
+
+    private void orderAgain(String revoked, AdminRequest order, View view) throws IOException {
         // A node that is a version ahead shows a rollback, which an order before its first report could hide.
         if (controller.status().join().nodes().stream()
                 .anyMatch(node -> node.state().equals("unknown"))) {
-            throw new IOException(
-                    "it has the token " + token.name() + " as revoked, which ends once the nodes have reported");
+            throw new IOException("it has " + revoked + " as revoked, which ends once the nodes have reported");
         }
-        // The ticket makes the order void if the name has gone to another token since that view.
-        controller
-                .admin("object store", new AdminRequest.RevokeToken(token.name()), Ticket.at(view, 0))
-                .join();
+        // The ticket makes the order void if a token's name has gone to another since that view.
+        controller.admin("object store", order, Ticket.at(view, 0)).join();
     }
 
     /** Keeps a cluster whose disks were put back, and which has yet to notice, from replacing newer files with its own. */

@@ -7,8 +7,10 @@ import hushcount.server.control.reports.NodeReports;
 import hushcount.server.control.state.ControllerState;
 import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
+import hushcount.server.view.Cells;
 import hushcount.server.view.LedgerShard;
 import hushcount.server.view.Progress;
+import hushcount.server.view.Roster;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -24,7 +26,8 @@ import java.util.function.Supplier;
  * and may be cut off before it hears of the order. So each must first promise to give no verdict until it has followed a newer view.
  * That view either has the order, or rules it out, since an order applies only to the version at which it was decided.
  * The nodes that are silent cannot promise, so {@link WriteOff} waits until their leases are out, and the {@link LeaseBook}
- * keeps them from renewing one with the view that the order replaces.
+ * keeps them from renewing one with the view that the order replaces. In cells the heads renew leases, which the leader cannot see.
+ * So there the silent nodes are first {@linkplain Roster#suspended suspended}, and the order waits for the length of a lease once more.
  */
 public record Fencing(Peers peers, ControllerState state, NodeReports nodeReports, LeaseBook leases) {
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
@@ -35,6 +38,10 @@ public record Fencing(Peers peers, ControllerState state, NodeReports nodeReport
         List<String> holders = holdersWrittenOffIn(ruling.next());
         if (holders.isEmpty() || state.topology().roster().level().admitsRelease5()) {
             return ruling;
+        }
+        Optional<Ruling> waiting = awaitSuspensionOf(holders);
+        if (waiting.isPresent()) {
+            return waiting.get();
         }
         List<String> unfenced = fence(holders);
         return unfenced.isEmpty()
@@ -57,6 +64,40 @@ public record Fencing(Peers peers, ControllerState state, NodeReports nodeReport
     /** The same for a silent node that was barred, and has come back. */
     public static Optional<ControllerState> lift(ControllerState state, LeaseBook leases) {
         return leases.isAwaitedAfter(state.version()) ? Optional.of(state.with(state.progress())) : Optional.empty();
+    }
+
+    /** Ends the suspension of nodes that report again. From then on they can be fenced. */
+    public static Optional<ControllerState> reinstate(ControllerState state, NodeReports nodeReports) {
+        Roster roster = state.topology().roster();
+        Map<String, Long> suspended = new TreeMap<>(roster.suspended());
+        return suspended.keySet().removeIf(nodeReports::up)
+                ? Optional.of(state.withNext(roster.withSuspended(suspended)))
+                : Optional.empty();
+    }
+
+    private Optional<Ruling> awaitSuspensionOf(List<String> holders) {
+        Roster roster = state.topology().roster();
+        if (!Cells.of(roster).relayed()) {
+            return Optional.empty();
+        }
+        Map<String, Long> suspended = new TreeMap<>(roster.suspended());
+        boolean mustWait = false;
+        for (String node : holders) {
+            if (!nodeReports.up(node) && roster.node(node).isPresent()) {
+                Long since = suspended.putIfAbsent(node, state.version());
+                mustWait |= since == null || !leases.hasOutlasted(since);
+            }
+        }
+        return mustWait
+                ? Optional.of(
+                        Ruling.refused(
+                                suspended.equals(roster.suspended())
+                                        ? state
+                                        : state.withNext(roster.withSuspended(suspended)),
+                                new Refusal(
+                                        503,
+                                        "The silent nodes may have renewed their leases in their cells, for under a minute. Ask again.")))
+                : Optional.empty();
     }
 
     private List<String> holdersWrittenOffIn(ControllerState next) {

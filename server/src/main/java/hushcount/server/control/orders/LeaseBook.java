@@ -13,6 +13,7 @@ public final class LeaseBook {
     private final Clock clock;
     private final Map<String, Long> renewedAtNanos = new HashMap<>();
     private final Map<String, Long> barredVersions = new HashMap<>();
+    private final Map<Long, Long> suspensionSeenAtNanos = new HashMap<>();
     private long awaitedVersion;
 
     public LeaseBook(Clock clock) {
@@ -32,6 +33,12 @@ public final class LeaseBook {
         barredVersions.put(node, version);
         Long renewedAt = renewedAtNanos.get(node);
         return renewedAt != null && clock.nanoTime() - renewedAt <= Silence.LEASE_OUT_AFTER.toNanos();
+    }
+
+    /** Whether the leases are out that began before a logged suspension. It counts from when this node is first asked. */
+    synchronized boolean hasOutlasted(long suspension) {
+        long now = clock.nanoTime();
+        return now - suspensionSeenAtNanos.computeIfAbsent(suspension, _ -> now) > Silence.LEASE_OUT_AFTER.toNanos();
     }
 
     /** Whether a barred node waits for the version after this one. */

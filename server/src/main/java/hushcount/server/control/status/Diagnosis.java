@@ -297,6 +297,18 @@ public record Diagnosis(ControllerState state, NodeReports nodeReports) {
                 .toList();
     }
 
+    /** Nothing is withheld while the cluster waits for midnight, so it would otherwise look healthy. */
+    public Status withAbandonedDay(Status status) {
+        long resumesMillis = state.topology().origin().notBeforeMillis();
+        Instant now = status.clock();
+        return now != null
+                        && now.toEpochMilli() < resumesMillis
+                        && !state.progress().halted()
+                ? status.withProblem(Status.DAY_IS_ABANDONED + ", so events get `retry` until counting resumes at "
+                        + Instant.ofEpochMilli(resumesMillis))
+                : status;
+    }
+
     private Stream<String> incompatibleCallers() {
         return state.topology().roster().nodes().stream()
                 .flatMap(node -> nodeReports.report(node.id()).stream())

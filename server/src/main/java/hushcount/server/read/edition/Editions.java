@@ -24,7 +24,9 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The catalogues behind one request, as its reader may see them. Each day made its rollups' keys with its own edition, so from
@@ -50,6 +52,7 @@ public final class Editions {
     private final List<Release> days;
     private final Map<String, KeyJudge> judges = new ConcurrentHashMap<>();
     private final LruCache<Subject, Standing> standings = new LruCache<>(MOST_KEPT_STANDINGS);
+    private @Nullable Boolean lacksAnEdition;
 
     /**
      * @param present the stored catalogue, within the reader's scope
@@ -173,6 +176,32 @@ public final class Editions {
     public boolean isGone(KeySpec rollup, Release day) {
         String madeBy = madeBy(Set.copyOf(rollup.fields()), day.keys());
         return !madeBy.isEmpty() && judge(madeBy).edition().isEmpty();
+    }
+
+    /**
+     * The key indexes, in the encoding of {@code shown}, of the rollups whose edition is gone on one of some days. A key that the edition
+     * lacked reads about 0 there, just as one that nobody played.
+     */
+    public Set<Integer> rollupsInDoubt(DayKeys shown, List<Release> read) {
+        if (!lacksAnEdition()) {
+            return Set.of();
+        }
+        return IntStream.range(0, shown.specs().size())
+                .filter(index -> giveDetailsTo(shown.specs().get(index)))
+                .filter(index ->
+                        read.stream().anyMatch(day -> isGone(shown.specs().get(index), day)))
+                .boxed()
+                .collect(Collectors.toSet());
+    }
+
+    /** Whether any day of the request was counted with an edition that is gone. */
+    public synchronized boolean lacksAnEdition() {
+        if (lacksAnEdition == null) {
+            lacksAnEdition = days.stream()
+                    .anyMatch(day ->
+                            !day.keys().catalogue().isEmpty() && editionOf(day).isEmpty());
+        }
+        return lacksAnEdition;
     }
 
     /**

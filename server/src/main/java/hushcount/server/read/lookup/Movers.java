@@ -25,7 +25,9 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -89,7 +91,9 @@ public final class Movers {
             Reading before = readings.at(0, key);
             Reading after = readings.at(1, key);
             delayed |= before.delayed() || after.delayed();
-            incomplete = incomplete || marks.stream().anyMatch(period -> period.marksChangeOf(after.key()));
+            incomplete = incomplete
+                    || marks.getFirst().marksChangeOf(before)
+                    || marks.getLast().marksChangeOf(after);
             if (before.change() != null && after.change() != null) {
                 earlier.add(inUnit(before.change()));
                 later.add(inUnit(after.change()));
@@ -105,7 +109,7 @@ public final class Movers {
     private final int since;
     /** None if neither period's days measure delays. */
     private final List<Column> delayColumns;
-    /** None until the cluster has an incident. */
+    /** None until the cluster has an incident, or a rollup is in doubt. */
     private final List<Column> incidentColumns;
 
     private final List<IncidentMarks> marks;
@@ -126,9 +130,14 @@ public final class Movers {
         this.editions = editions;
         since = later.coverage().since();
         delayColumns = delaysAsOf() >= 0 ? FigureColumns.DELAY : List.of();
-        incidentColumns = IncidentMarks.areShownBy(later.end()) ? List.of(IncidentMarks.TOTAL) : List.of();
+        Set<Integer> everyKeyIndex =
+                IntStream.range(0, later.end().keyFields().size()).boxed().collect(Collectors.toSet());
+        incidentColumns = IncidentMarks.areShownBy(Stop.daysOf(stops()), later.end(), everyKeyIndex, editions)
+                ? List.of(IncidentMarks.TOTAL)
+                : List.of();
         marks = List.of(
-                IncidentMarks.at(new Stop(earlier), later.end()), IncidentMarks.at(new Stop(later), later.end()));
+                IncidentMarks.at(new Stop(earlier), later.end(), editions),
+                IncidentMarks.at(new Stop(later), later.end(), editions));
     }
 
     public List<Stop> stops() {

@@ -91,15 +91,16 @@ public final class RowLayout {
                         .mapToInt(column ->
                                 columns.contains(column) ? columns.indexOf(column) : add(true, List.of(column)))
                         .toArray());
+        boolean isMarked = IncidentMarks.areShownBy(days, shown, keyIndexes, editions);
         figures = new FigureColumns(
                 days.stream().anyMatch(day -> day.parameters().estimation().enabled()),
                 extras.contains(Extra.CHANGE),
                 days.stream().anyMatch(day -> day.parameters().versions().measuresDelays()),
                 keyIndexes.stream().anyMatch(index -> WatchCoverage.isWatchList(shown, index)),
-                days.stream().anyMatch(IncidentMarks::areShownBy));
-        stops.stream()
-                .filter(stop -> IncidentMarks.areShownBy(stop.release()))
-                .forEach(stop -> marksByMinute.put(stop.release().minute(), IncidentMarks.at(stop, shown)));
+                isMarked);
+        if (isMarked) {
+            stops.forEach(stop -> marksByMinute.put(stop.release().minute(), IncidentMarks.at(stop, shown, editions)));
+        }
         watchOf = figures.hasWatch() ? watchAt(stops, shown, editions) : null;
         firstFigureColumn = add(true, figures.columns());
         listedColumn = add(extras.contains(Extra.LISTED), List.of(LISTED));
@@ -154,8 +155,7 @@ public final class RowLayout {
             figures.putWatch(cells, firstFigureColumn, watchOf.apply(reading));
         }
         IncidentMarks marks = marksByMinute.getOrDefault(reading.minute(), IncidentMarks.NONE);
-        figures.putIncomplete(
-                cells, firstFigureColumn, marks.marksTotalOf(reading.key()), marks.marksChangeOf(reading.key()));
+        figures.putIncomplete(cells, firstFigureColumn, marks.marksTotalOf(reading), marks.marksChangeOf(reading));
         if (minuteColumn >= 0) {
             cells[minuteColumn] = reading.minute();
         }

@@ -42,7 +42,7 @@ public final class Sum {
         this.figures = figures;
         this.stop = stop;
         changes = new Changes(stop);
-        marks = IncidentMarks.at(stop, shown);
+        marks = IncidentMarks.at(stop, shown, editions);
     }
 
     public void add(Reading reading) {
@@ -52,8 +52,8 @@ public final class Sum {
             WatchCoverage own = WatchCoverage.of(reading.key(), shown, stop, editions);
             watch = hasKeys ? watch.with(own) : own;
         }
-        totalIsIncomplete = totalIsIncomplete || marks.marksTotalOf(reading.key());
-        changeIsIncomplete = changeIsIncomplete || marks.marksChangeOf(reading.key());
+        totalIsIncomplete = totalIsIncomplete || marks.marksTotalOf(reading);
+        changeIsIncomplete = changeIsIncomplete || marks.marksChangeOf(reading);
         hasKeys = true;
     }
 

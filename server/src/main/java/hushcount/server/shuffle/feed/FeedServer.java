@@ -148,7 +148,8 @@ public final class FeedServer implements AutoCloseable {
             return cannotHelp;
         }
         try {
-            Outbox.Reading reading = source.outbox().read(ask.from(), ask.counterShards(), Delivery.STREAM_BYTES);
+            Outbox.Reading reading =
+                    source.outbox().read(ask.from(), ask.counterShards(), enoughFor(ask, source.outbox()));
             return switch (reading.relation()) {
                 case BEHIND ->
                     new Rows(reading.next(), reading.child(), source.leader().orElse(""), reading.shares());
@@ -160,6 +161,15 @@ public final class FeedServer implements AutoCloseable {
             LOG.warn("Cannot read the outbox of ledger {}: {}", ask.from().shard(), e.toString());
             return Reply.NoRows.REFUSED;
         }
+    }
+
+    /**
+     * A patient ask has gone to all copies, and only the first answer is used. After a cut that is so for every ledger at once, so these
+     * answers are short, and the rest of the backlog is asked of one copy.
+     */
+    private static int enoughFor(Ask ask, Outbox outbox) throws IOException {
+        double part = ask.patient() ? outbox.partAfter(ask.from(), ask.counterShards().length) : 1;
+        return (int) (part * Delivery.STREAM_BYTES);
     }
 
     private byte[] locate(Cursor cursor) {

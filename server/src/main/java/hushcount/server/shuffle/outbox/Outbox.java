@@ -323,6 +323,15 @@ public final class Outbox implements AutoCloseable {
         return bytes * counterShards / chunk.header().counterShards();
     }
 
+    /** About what part of the rows after a cursor is for so many counter shards; 1 if no chunk follows it. */
+    public double partAfter(Cursor from, int counterShards) throws IOException {
+        Chain known = chain;
+        return known.relationOf(from) == Relation.BEHIND
+                ? (double) counterShards
+                        / known.segmentOf(from.seq()).read(from.seq()).header().counterShards()
+                : 1;
+    }
+
     /** Gives the wanted slices of the chunks after a cursor. Stops after a seal, at the end, or at {@code enoughBytes}. */
     public Reading read(Cursor from, int[] counterShards, int enoughBytes) throws IOException {
         Chain known = chain;

@@ -8,11 +8,13 @@ import hushcount.server.admin.AdminRequest;
 import hushcount.server.control.PaperCluster;
 import hushcount.server.control.reports.Heartbeat;
 import hushcount.server.control.state.ControllerState;
+import hushcount.server.identity.NodeAddress;
 import hushcount.server.peer.PeerMethod;
 import hushcount.server.store.MemoryNetwork;
 import hushcount.server.view.ClusterView;
 import hushcount.server.view.LedgerShard;
 import hushcount.server.view.Level;
+import hushcount.server.view.Roster;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -103,6 +105,36 @@ class FencingTest {
         ControllerState lifted = Fencing.lift(cluster.state, leases).orElseThrow();
         assertThat(lifted.version()).isGreaterThan(version);
         assertThat(Fencing.lift(lifted, leases)).isEmpty();
+    }
+
+    @Test
+    void inCellsASilentNodeIsSuspendedForALeaseFirstAndUntilItReports() {
+        Roster roster = cluster.state.topology().roster();
+        List<String> all = roster.nodes().stream().map(NodeAddress::id).toList();
+        String silent = members.getFirst();
+        cluster.down.add(silent);
+        cluster.waitUntilGone();
+        cluster.state = cluster.state.withNext(roster.withCells(List.of(all.subList(0, 3), all.subList(3, 7))));
+
+        Ruling first = rule(declareLost);
+        assertThat(first.outcome().status()).isEqualTo(503);
+        cluster.state = first.next();
+        assertThat(cluster.state.topology().roster().suspended()).containsOnlyKeys(silent);
+        for (int status : List.of(503, 503, 200)) {
+            assertThat(rule(declareLost).outcome().status()).isEqualTo(status);
+            nowNanos += ClusterView.LEASE.toNanos();
+        }
+
+        assertThat(Fencing.reinstate(cluster.state, cluster.nodeReports)).isEmpty();
+        cluster.down.clear();
+        cluster.waitOutARestart();
+        Roster reinstated = Fencing.reinstate(cluster.state, cluster.nodeReports)
+                .orElseThrow()
+                .topology()
+                .roster();
+        assertThat(Json.MAPPER.valueToTree(reinstated).has("suspended"))
+                .as("a field that 5.0.0 would refuse")
+                .isFalse();
     }
 
     @Test

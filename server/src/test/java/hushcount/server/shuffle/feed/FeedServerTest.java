@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
@@ -91,6 +92,27 @@ class FeedServerTest implements Peers {
                 .containsExactly(new Delivery.Item(0, Reply.NoRows.REFUSED));
     }
 
+    @Test
+    void aPatientAskGetsOnlyTheStartOfABacklog() throws Exception {
+        Cursor from = Objects.requireNonNull(other.end());
+        Random random = new Random(1);
+        byte[] key = new byte[100];
+        for (int chunk = 0; chunk < 10; chunk++) {
+            RowSums rows = new RowSums();
+            for (int row = 0; row < 8000; row++) {
+                random.nextBytes(key);
+                rows.add(random.nextLong(), key, 0, key.length);
+            }
+            other.append(rows.cut(Objects.requireNonNull(other.end()), 64, from.sealedMinute(), 0)
+                    .getFirst());
+        }
+
+        assertThat(chunksDelivered(new Ask(self(), from, new int[] {0, 1, 2, 3}, false)))
+                .isEqualTo(10);
+        assertThat(chunksDelivered(new Ask(self(), from, new int[] {0, 1, 2, 3}, true)))
+                .isEqualTo(3);
+    }
+
     @Override
     public String self() {
         return "n1";
@@ -108,6 +130,12 @@ class FeedServerTest implements Peers {
     private CompletableFuture<Delivery> ask(Cursor from) {
         return server.grant(
                 new Credit(from.toString(), 60_000, 0, List.of(new Ask(self(), from, new int[] {0}, false))));
+    }
+
+    private long chunksDelivered(Ask ask) throws Exception {
+        Delivery delivery = server.grant(new Credit("n2", 0, 0, List.of(ask))).get(20, TimeUnit.SECONDS);
+        return ((Rows) delivery.items().getFirst().reply()).next().seq()
+                - ask.from().seq();
     }
 
     private static int sealOf(CompletableFuture<Delivery> delivery) throws Exception {
