@@ -453,7 +453,7 @@ paths:
           application/x-ndjson: {}
           application/json:
             schema: {type: [array, object]}
-            example: {track: b-side, title: Velvet Highway, artist: Low Tide}
+            example: {track: b-side, title: Velvet Highway, artist: Low Tide, released: "2024"}
       responses:
         "200": {$ref: "#/components/responses/Catalogue"}
         default: {$ref: "#/components/responses/Problem"}

@@ -15,6 +15,7 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -118,7 +119,8 @@ final class QuestionOptions {
         try {
             try (InputStream in = new FileSource(source).open();
                     CatalogueWriter writer = new CatalogueWriter(file, mainKey.getFirst())) {
-                new CatalogueInput(mainKey.getFirst(), details, Map.of(), Map.of(), null, false, Set.of())
+                // A plan hides no record, so no date is still to come.
+                new CatalogueInput(mainKey.getFirst(), details, Map.of(), Map.of(), null, false, Set.of(), LocalDate.MAX)
                         .copy(in, writer)
                         .forEach(System.err::println);
                 writer.finish();

@@ -16,6 +16,11 @@ import hushcount.server.read.release.Room;
 import hushcount.server.view.Day;
 import hushcount.server.view.StoredCatalogue;
 import hushcount.server.view.View;
+import hushcount.privacy.WatchList;
+import hushcount.server.catalogue.Scope;
+import hushcount.server.catalogue.UndatedRecords;
+import hushcount.formats.Minutes;
+import java.time.LocalDate;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
@@ -116,15 +121,17 @@ record CatalogueEndpoints(Releases releases, Access access, CatalogueStore store
         String dateFormat = query.option("date_format");
         boolean keepsSpaces = query.flag("keep_spaces");
         Set<CsvHabit> habits = CsvHabits.of(query);
-        CatalogueInput input =
-                new CatalogueInput(field, details, query.fields(), separators, dateFormat, keepsSpaces, habits);
+        int now = releases.embargoMinute();
+        CatalogueInput input = new CatalogueInput(field, details, query.fields(), separators, dateFormat, keepsSpaces, habits, LocalDate.ofEpochDay(Minutes.day(now)));
+        Scope analysts = new Scope(Map.of(), WatchList.timeOf(now));
+        Catalogue before = isUpdate ? updated : replacedIn(first, field);
         List<String> warnings = new ArrayList<>();
         InputStream body = exchange.body(MOST_BODY_MEBIBYTES, 0);
         store.store(exchange.bearer().name(), null, ticket, file -> {
             try (CatalogueWriter writer = new CatalogueWriter(file, field, store::requireRoom)) {
                 Room room = new ReadRoom(exchange);
                 CatalogueUpdate update = new CatalogueUpdate(updated, writer, room::reserve);
-                warnings.addAll(input.copy(body, isUpdate ? update : writer));
+                warnings.addAll(input.copy(body, new UndatedRecords(before, analysts, isUpdate ? update : writer)));
                 update.notes().forEach(warnings::add);
                 View view = releases.freshView();
                 finish(
@@ -137,6 +144,13 @@ record CatalogueEndpoints(Releases releases, Access access, CatalogueStore store
         Map<String, @Nullable Object> answer = description(exchange);
         answer.put("warnings", warnings);
         exchange.reply().json(answer);
+    }
+
+    /** Empty if no node has its file any more, or if it describes another field. */
+    private Catalogue replacedIn(View view, String field) {
+        StoredCatalogue named = view.schedule().catalogue();
+        Catalogue stored = named == null || store.isLost(named.file()) ? Catalogue.EMPTY : storedIn(view);
+        return stored.field().equals(field) ? stored : Catalogue.EMPTY;
     }
 
     private Catalogue storedIn(View view) {
