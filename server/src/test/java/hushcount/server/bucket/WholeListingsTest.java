@@ -39,7 +39,8 @@ class WholeListingsTest {
             int end = Math.min(names.size(), first + page);
             String entries = element("MaxKeys", page)
                     + names.subList(first, end).stream()
-                            .map(name -> element(versions ? "Version" : "Contents", element("Key", name) + element("Size", 1)))
+                            .map(name -> element(
+                                    versions ? "Version" : "Contents", element("Key", name) + element("Size", 1)))
                             .collect(Collectors.joining());
             String token = versions ? "NextKeyMarker" : "NextContinuationToken";
             String cut = entries + element("IsTruncated", true);
@@ -82,8 +83,9 @@ class WholeListingsTest {
     void aListingIsWholeOrAnError(Flaw flaw) throws IOException {
         Random random = new Random(flaw.name().hashCode());
         for (int round = 0; round < 10; round++) {
-            List<String> names =
-                    IntStream.range(0, random.nextInt(10)).mapToObj(n -> "n" + n).toList();
+            List<String> names = IntStream.range(0, random.nextInt(10))
+                    .mapToObj(n -> "n" + n)
+                    .toList();
             store = new Store(names, 1 + random.nextInt(4), random.nextInt(3), flaw);
             pages.set(0);
             if ((store.flawedPage() + 1) * store.page() < names.size()) {

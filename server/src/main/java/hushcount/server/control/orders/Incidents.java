@@ -75,7 +75,8 @@ record Incidents(ControllerState state) {
         List<Incident> own = state.schedule().incidents();
         Stream<Incident> kept = own.stream()
                 .filter(incident -> saved.contains(incident) || !wasRemoved(incident, state.audit(), savedAudit));
-        Stream<Incident> returning = saved.stream().filter(incident -> !wasRemoved(incident, savedAudit, state.audit()));
+        Stream<Incident> returning =
+                saved.stream().filter(incident -> !wasRemoved(incident, savedAudit, state.audit()));
         return become(inOrder(Stream.concat(kept, returning)), "").next();
     }
 

@@ -13,10 +13,10 @@ import java.time.Instant;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.List;
-import java.util.Objects;
-import java.util.Map;
 import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -138,7 +138,9 @@ public record ControllerState(
     public List<AuditEntry> unaudited(List<AuditEntry> entries) {
         Map<AuditEntry, Integer> unmatched = new HashMap<>();
         audit.forEach(entry -> unmatched.merge(entry, 1, Integer::sum));
-        return entries.stream().filter(entry -> unmatched.merge(entry, -1, Integer::sum) < 0).toList();
+        return entries.stream()
+                .filter(entry -> unmatched.merge(entry, -1, Integer::sum) < 0)
+                .toList();
     }
 
     private static List<AuditEntry> newest(List<AuditEntry> entries) {
