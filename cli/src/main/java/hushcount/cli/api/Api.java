@@ -96,7 +96,8 @@ public final class Api {
             return status / 100 != 2
                     && isJson()
                     && Stream.of(causes)
-                            .anyMatch(cause -> cause.uri().equals(json().path("type").asString("")));
+                            .anyMatch(cause ->
+                                    cause.uri().equals(json().path("type").asString("")));
         }
 
         private boolean isJson() {
