@@ -14,12 +14,13 @@ the placeholder `9999-12-31 23:59:59-05`, which was stored as `+10000-01-01T04:5
 - `ReleaseDates.read` is the one way in. It refuses a year outside 1000 to 9999, caps the placeholder, rounds seconds up, and refuses a time without a zone that may be still to come. Text then sorts as instants do, also in PostgreSQL.
   Parsing every row's date on every read was the other way, and would have needed a second parser in SQL.
 - `ReleaseDates.ofStored` reads an odd year that an earlier release stored as 9999-12-31. To guess the century would have changed the watch list of a day that nodes of 6.0.0 count too.
-- `UndatedRecords` refuses a record without a date unless analysts can see it already, in stores and updates alike, once the stored catalogue has dates.
+- `UndatedRecords` never lets a hidden record lose its date. It refuses a new record without one in an update of a catalogue with dates, and in a whole file if the stored one dates every record.
+  The first try refused every new one, and broke the daily file of a catalogue that dates only its new releases, which an older bug's script stores.
 - JSON's and Parquet's names match in any case, as CSV's do (`LooseNames`). A likely other name, such as `release_date`, is refused until `--field` maps it.
 - An update is checked record by record.
 
-**Cost.** A daily file that adds old tracks without dates must now give them a year. The example of an update in the OpenAPI document did that, and has a date now. Records that 6.0.0 stored with a year of two digits are hidden until they are stored again.
+**Cost.** An update that adds old tracks without dates must now give them a year. The example of an update in the OpenAPI document did that, and has a date now. Records that 6.0.0 stored with a year of two digits are hidden until they are stored again.
 
-**Not covered.** In a first catalogue, or one that has never had dates, a record without one is shown: nothing tells it from the back catalogue, and hiding it would make sums too low without a word. A month or a year counts from its first day, as the manual says.
+**Not covered.** In a first catalogue, or in a whole file where stored records lack dates too, a new record without one is shown: nothing tells it from the back catalogue, and hiding it would make sums too low without a word. A month or a year counts from its first day, as the manual says.
 
 **Tests.** `EmbargoFailsShutTest`, of whose 21 cases 19 failed before, and `StoredDatesTest`. The four scripts and their controls pass.

@@ -40,8 +40,8 @@ paths:
       summary: The cluster's id (role ingest)
       responses:
         "200":
-          description: For producers that keep a position for each cluster, as the Kafka connector does.
-          content: {application/json: {schema: {type: object, required: [cluster], properties: {cluster: {type: string}}}}}
+          description: For producers that keep a position for each cluster, as the Kafka connector does. The run tells a cluster from one that was restored from its backup.
+          content: {application/json: {schema: {type: object, required: [cluster, run], properties: {cluster: {type: string}, run: {type: string}}}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/ingest/clock:
     get:

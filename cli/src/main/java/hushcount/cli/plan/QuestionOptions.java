@@ -14,8 +14,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.time.LocalDate;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -120,7 +120,8 @@ final class QuestionOptions {
             try (InputStream in = new FileSource(source).open();
                     CatalogueWriter writer = new CatalogueWriter(file, mainKey.getFirst())) {
                 // A plan hides no record, so no date is still to come.
-                new CatalogueInput(mainKey.getFirst(), details, Map.of(), Map.of(), null, false, Set.of(), LocalDate.MAX)
+                new CatalogueInput(
+                                mainKey.getFirst(), details, Map.of(), Map.of(), null, false, Set.of(), LocalDate.MAX)
                         .copy(in, writer)
                         .forEach(System.err::println);
                 writer.finish();

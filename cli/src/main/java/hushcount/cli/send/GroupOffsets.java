@@ -34,6 +34,7 @@ final class GroupOffsets implements ConsumerRebalanceListener {
     private final TopicIdentity topic;
     private final Positions positions;
     private final Bookmark bookmark;
+    private final String run;
     private final Refusals refusals;
     /** These are paused until it is known that their offsets are of the present topic. */
     private final Set<TopicPartition> unchecked = new HashSet<>();
@@ -43,11 +44,12 @@ final class GroupOffsets implements ConsumerRebalanceListener {
     private int newStarts;
 
     GroupOffsets(
-            Consumer<?, ?> consumer, TopicIdentity topic, Positions positions, Bookmark bookmark, Refusals refusals) {
+            Consumer<?, ?> consumer, TopicIdentity topic, Positions positions, Bookmark bookmark, String run, Refusals refusals) {
         this.consumer = consumer;
         this.topic = topic;
         this.positions = positions;
         this.bookmark = bookmark;
+        this.run = run;
         this.refusals = refusals;
     }
 
@@ -79,7 +81,8 @@ final class GroupOffsets implements ConsumerRebalanceListener {
     }
 
     /** By partition, the first offset that the group is not known to have read of the present topic. None if the group is new. */
-    private Optional<Map<Integer, Long>> unreadOf(Map<TopicPartition, Long> earliest, Map<Integer, Bookmark.Spot> spots) {
+    private Optional<Map<Integer, Long>> unreadOf(
+            Map<TopicPartition, Long> earliest, Map<Integer, Bookmark.Spot> spots) {
         Map<Integer, Long> unread = new HashMap<>();
         earliest.forEach((partition, first) -> {
             Bookmark.Spot spot = spots.get(partition.partition());
@@ -91,9 +94,10 @@ final class GroupOffsets implements ConsumerRebalanceListener {
             } else if (!topic.mayHaveBeen(spot.topicId())) {
                 announceNewTopic();
             } else if (first > 0) {
-                Progress.note(("The group has lost its offset in %s. Without a topic id, that looks just like a topic that was"
-                                + " made again, so all that the partition has deleted is taken for a gap.")
-                        .formatted(TopicRecords.sourceOf(partition)));
+                Progress.note(
+                        ("The group has lost its offset in %s. Without a topic id, that looks just like a topic that was"
+                                        + " made again, so all that the partition has deleted is taken for a gap.")
+                                .formatted(TopicRecords.sourceOf(partition)));
             }
         });
         return spots.isEmpty() ? Optional.empty() : Optional.of(unread);
@@ -108,12 +112,32 @@ final class GroupOffsets implements ConsumerRebalanceListener {
             return;
         }
         startOverIfTopicChanged();
-        Set<TopicPartition> old = ofEarlierTopic(consumer.committed(unchecked, COMMIT_PATIENCE));
+        Map<TopicPartition, OffsetAndMetadata> committed = new HashMap<>(consumer.committed(unchecked, COMMIT_PATIENCE));
+        Set<TopicPartition> old = ofEarlierTopic(committed);
+        committed.values().removeIf(offset -> offset == null || !Mark.isOfOtherRun(offset, run));
+        committed.keySet().removeAll(old);
+        if (!committed.isEmpty()) {
+            returnToBookmark(committed.keySet());
+        }
         if (!old.isEmpty()) {
             startOver(old);
         }
         consumer.resume(Set.copyOf(unchecked));
         unchecked.clear();
+    }
+
+    /** What another run's connector has read was not sent here. */
+    private void returnToBookmark(Set<TopicPartition> partitions) {
+        Map<Integer, Bookmark.Spot> spots = bookmark.read();
+        consumer.beginningOffsets(partitions).forEach((partition, first) -> {
+            Bookmark.Spot spot = spots.get(partition.partition());
+            long next = spot == null ? first : topic.mayHaveBeen(spot.topicId()) ? spot.offset() : 0;
+            positions.restartAt(partition, next);
+            consumer.seek(partition, next);
+            Progress.note(("The group's offset in %s is that of another run of the cluster, such as a rehearsal. This one goes on"
+                            + " from its own, %d.")
+                    .formatted(TopicRecords.sourceOf(partition), next));
+        });
     }
 
     boolean areChecked(Set<TopicPartition> partitions) {
@@ -124,6 +148,7 @@ final class GroupOffsets implements ConsumerRebalanceListener {
     void noteInBookmark(Set<TopicPartition> partitions) {
         Map<TopicPartition, OffsetAndMetadata> committed = new HashMap<>(consumer.committed(partitions));
         committed.keySet().removeAll(ofEarlierTopic(committed));
+        committed.values().removeIf(offset -> offset == null || Mark.isOfOtherRun(offset, run));
         bookmark.note(committed);
     }
 
@@ -132,7 +157,8 @@ final class GroupOffsets implements ConsumerRebalanceListener {
         Map<TopicPartition, OffsetAndMetadata> marked = new HashMap<>(committed);
         marked.values().removeIf(offset -> offset == null || !Mark.isOn(offset));
         Map<Integer, Bookmark.Spot> spots = topic.isKnown()
-                        && marked.values().stream().anyMatch(offset -> Mark.topicOf(offset).isEmpty())
+                        && marked.values().stream()
+                                .anyMatch(offset -> Mark.topicOf(offset).isEmpty())
                 ? bookmark.read()
                 : Map.of();
         marked.entrySet()
@@ -181,10 +207,13 @@ final class GroupOffsets implements ConsumerRebalanceListener {
         }
     }
 
-    /** Without those whose marks name an earlier topic, which stay until the first commit in the new one. */
+    /** Without those of an earlier topic or of another run, which stay until their partition's next commit. */
     Map<TopicPartition, OffsetAndMetadata> committedInTopic(Set<TopicPartition> partitions) {
         Map<TopicPartition, OffsetAndMetadata> committed = new HashMap<>(consumer.committed(partitions));
-        committed.values().removeIf(offset -> offset == null || !Mark.topicOf(offset).map(topic::mayHaveBeen).orElse(true));
+        committed
+                .values()
+                .removeIf(offset -> offset == null
+                        || Mark.isOfOtherRun(offset, run) || !Mark.topicOf(offset).map(topic::mayHaveBeen).orElse(true));
         return committed;
     }
 
@@ -326,7 +355,7 @@ final class GroupOffsets implements ConsumerRebalanceListener {
 
     private void commit(Map<TopicPartition, OffsetAndMetadata> offsets) {
         Map<TopicPartition, OffsetAndMetadata> marked = new HashMap<>(offsets);
-        marked.replaceAll((_, offset) -> Mark.inTopic(offset, topic.id()));
+        marked.replaceAll((_, offset) -> Mark.signed(offset, topic.id(), run));
         consumer.commitSync(marked, COMMIT_PATIENCE);
         bookmark.note(offsets);
     }

@@ -5,19 +5,22 @@ import hushcount.server.identity.Sha256;
 import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import hushcount.wire.Greeting;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The metadata of a connector's commits, which tells them from those of Kafka's tools. An offset that is held back also says how
  * far its options have read, so that records which Kafka deletes after that are not taken for unread. It also names the topic's id,
- * since a group's offsets can outlive their topic.
+ * since a group's offsets can outlive their topic, and the cluster's run, since a rehearsal has the live cluster's default group.
  *
  * @param options a digest of those that decide whether a record is an event
  */
 record Mark(String options) {
     private static final String NAME = "hushcount";
-    private static final String TOPIC = NAME + " topic=";
+    private static final Pattern SIGNATURE = Pattern.compile(NAME + " topic=(?<topic>\\S+) run=(?<run>\\S*)");
     private static final int DIGEST_CHARACTERS = 16;
 
     static String digest(Collection<?> options) {
@@ -33,16 +36,26 @@ record Mark(String options) {
     }
 
     /** The offset must be {@link #plain} or {@link #held}. */
-    static OffsetAndMetadata inTopic(OffsetAndMetadata marked, String topicId) {
-        String metadata = TOPIC + topicId + marked.metadata().substring(NAME.length());
+    static OffsetAndMetadata signed(OffsetAndMetadata marked, String topicId, String run) {
+        String metadata = "%s topic=%s run=%s%s".formatted(NAME, topicId, run, marked.metadata().substring(NAME.length()));
         return new OffsetAndMetadata(marked.offset(), marked.leaderEpoch(), metadata);
     }
 
     /** Empty if Kafka's tools or a release before 7.0.0 committed it. */
     static Optional<String> topicOf(OffsetAndMetadata committed) {
-        return Optional.of(committed.metadata())
-                .filter(metadata -> metadata.startsWith(TOPIC))
-                .map(metadata -> metadata.substring(TOPIC.length()).split(" ", 2)[0]);
+        return signatureOf(committed).map(signature -> signature.group("topic"));
+    }
+
+    /** Whether another cluster than this run may have got the records before it. Nodes of 6.0.0 give an empty run. */
+    static boolean isOfOtherRun(OffsetAndMetadata committed, String run) {
+        return signatureOf(committed)
+                .map(signature -> signature.group("run"))
+                .filter(theirs -> !theirs.isEmpty() && (!theirs.equals(run) || run.equals(Greeting.HALTED)))
+                .isPresent();
+    }
+
+    private static Optional<Matcher> signatureOf(OffsetAndMetadata committed) {
+        return Optional.of(SIGNATURE.matcher(committed.metadata())).filter(Matcher::lookingAt);
     }
 
     OffsetAndMetadata held(OffsetAndMetadata offset, long firstUnread) {
@@ -54,7 +67,8 @@ record Mark(String options) {
         int at = committed == null ? -1 : committed.metadata().indexOf(heldPrefix());
         return committed == null || at < 0
                 ? 0
-                : Long.parseLong(committed.metadata().substring(at + heldPrefix().length()));
+                : Long.parseLong(
+                        committed.metadata().substring(at + heldPrefix().length()));
     }
 
     private String heldPrefix() {

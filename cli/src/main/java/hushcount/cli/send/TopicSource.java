@@ -108,7 +108,8 @@ final class TopicSource implements Source {
         Run(Consumer<byte[], byte[]> consumer, TopicIdentity topic, Bookmark bookmark, Destination destination) {
             this.consumer = consumer;
             this.topic = topic;
-            offsets = new GroupOffsets(consumer, topic, positions, bookmark, refusals);
+            String run = api.read("/v1/ingest/cluster").require().path("run").asString("");
+            offsets = new GroupOffsets(consumer, topic, positions, bookmark, run, refusals);
             reader = new TopicReader(consumer, offsets, positions, records, destination);
             ends = presentEnds();
         }
@@ -159,7 +160,8 @@ final class TopicSource implements Source {
 
         /** A member that commits nothing must leave, or those that wait for its offsets never end. */
         private boolean isGroupAtEnd() {
-            return isAt(ends(), consumer) && (positions.holdsAny(records.fit()) || othersAreAt(ends, consumer, offsets));
+            return isAt(ends(), consumer)
+                    && (positions.holdsAny(records.fit()) || othersAreAt(ends, consumer, offsets));
         }
 
         private boolean step(BooleanSupplier atEnd) throws IOException {
@@ -208,7 +210,8 @@ final class TopicSource implements Source {
             return true;
         }
         Map<TopicPartition, Long> reached = new HashMap<>(consumer.beginningOffsets(others));
-        offsets.committedInTopic(others).forEach((partition, committed) -> reached.merge(partition, committed.offset(), Math::max));
+        offsets.committedInTopic(others)
+                .forEach((partition, committed) -> reached.merge(partition, committed.offset(), Math::max));
         return others.stream()
                 .allMatch(partition -> reached.getOrDefault(partition, 0L) >= ends.getOrDefault(partition, 0L));
     }

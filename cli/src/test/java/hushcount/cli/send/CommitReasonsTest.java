@@ -68,6 +68,23 @@ class CommitReasonsTest {
     }
 
     @Test
+    void whatARehearsalHasReadInTheLiveGroupIsReadAgain() throws IOException {
+        for (int seed = 0; seed < 20; seed++) {
+            History history = new History(seed, true);
+            TopicPartition partition = history.topic.partitions.getFirst();
+            history.topic.append(partition, play("song"));
+            history.new Connector("song", true).work();
+
+            history.topic.append(partition, play("song"));
+            history.new Connector("song", true, "trial", new LaggingBookmark()).work();
+            history.accounted.clear();
+            history.new Connector("song", true).work();
+
+            assertThat(history.accounted).containsExactly(new Place(0, 0, 1));
+        }
+    }
+
+    @Test
     @KnownBug(ids = "L1075", shownBy = "committed without a reason")
     void withoutTopicIdsAnOffsetThatOutlivesItsTopicIsNotTrusted() throws IOException {
         History history = new History(0, false);
@@ -165,7 +182,7 @@ class CommitReasonsTest {
 
         void checkReasons() {
             topic.groupOffsets.forEach((partition, committed) -> assertThat(LongStream.range(
-0, topic.withOldOffset.contains(partition) ? 0 : committed.offset())
+                                    0, topic.withOldOffset.contains(partition) ? 0 : committed.offset())
                             .mapToObj(offset -> new Place(topic.generation, partition.partition(), offset))
                             .filter(place -> !accounted.contains(place) && !(hasFoundEvent && filtered.contains(place)))
                             .toList())
@@ -203,6 +220,10 @@ class CommitReasonsTest {
             private boolean hasJoined;
 
             Connector(String wantedKind, boolean keepsRefused) {
+                this(wantedKind, keepsRefused, "live", bookmark);
+            }
+
+            Connector(String wantedKind, boolean keepsRefused, String run, LaggingBookmark ofRun) {
                 this.wantedKind = wantedKind;
                 this.keepsRefused = keepsRefused;
                 LayoutOptions options = new LayoutOptions();
@@ -212,8 +233,8 @@ class CommitReasonsTest {
                 var identity = new TopicIdentity(
                         ModelTopic.NAME, "kafka", _ -> hasIds ? new Uuid(1, topic.generation) : Uuid.ZERO_UUID);
                 Positions positions = new Positions(new Mark(wantedKind));
-                bookmark.belongTo(identity);
-                offsets = new GroupOffsets(member, identity, positions, bookmark, new RefusalSamples(""));
+                ofRun.belongTo(identity);
+                offsets = new GroupOffsets(member, identity, positions, ofRun, run, new RefusalSamples(""));
                 reader = new TopicReader(member, offsets, positions, new TopicRecords(rules, true), this);
             }
 

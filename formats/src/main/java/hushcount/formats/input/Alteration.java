@@ -45,8 +45,7 @@ enum Alteration {
             "-?[1-9][0-9]{0,2}((\\.[0-9]{3})+| [0-9]{3})",
             "may be a number with separators between its thousands", UnaryOperator.identity()),
     /** As common among real titles, such as {@code '39}. */
-    PERHAPS_TEXT_MARK(
-            "'[0-9]+", "may start with the apostrophe that marks a number as text", UnaryOperator.identity());
+    PERHAPS_TEXT_MARK("'[0-9]+", "may start with the apostrophe that marks a number as text", UnaryOperator.identity());
 
     /** 1,000 is a thousand, although it also has the form of a one with a fraction. */
     private static final List<Alteration> BY_PRECEDENCE = Stream.concat(

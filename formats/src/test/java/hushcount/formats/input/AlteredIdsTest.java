@@ -134,7 +134,10 @@ class AlteredIdsTest {
                 .next();
         return event.problem() != null
                 ? List.of()
-                : List.of(event.eventId().toString(), event.user().toString(), event.field(0).toString());
+                : List.of(
+                        event.eventId().toString(),
+                        event.user().toString(),
+                        event.field(0).toString());
     }
 
     @Test

@@ -46,8 +46,8 @@ public record CatalogueInput(
     public static final String WITHDRAWN = "withdrawn";
 
     /** What else a column of release dates is called, in lower case and without spaces or punctuation. */
-    private static final Pattern OTHER_NAME_OF_RELEASED =
-            Pattern.compile(".*(released?|street|embargo)(date|day|time|year|at$|on$|ts$|dt$|utc|until).*|(date|time)(of)?released?");
+    private static final Pattern OTHER_NAME_OF_RELEASED = Pattern.compile(
+            ".*(released?|street|embargo)(date|day|time|year|at$|on$|ts$|dt$|utc|until).*|(date|time)(of)?released?");
 
     /** Takes the records as rows: the item, and then each of {@link Catalogue#DETAILS}. */
     public interface Sink {

@@ -100,7 +100,8 @@ final class ReleaseDates {
 
     /** A date as an earlier release stored it. One whose year cannot be meant hides its record until it is corrected. */
     static String ofStored(String date) {
-        boolean isOdd = date.startsWith("+") || date.startsWith("-") || (date.startsWith("0") && !date.startsWith(UNSET));
+        boolean isOdd =
+                date.startsWith("+") || date.startsWith("-") || (date.startsWith("0") && !date.startsWith(UNSET));
         return !isOdd ? date : date.contains("T") ? LAST_MINUTE : LAST_DAY;
     }
 
@@ -111,8 +112,9 @@ final class ReleaseDates {
      */
     String read(String text) throws BadInputException {
         String date = parse(text)
-                .orElseThrow(() -> new BadInputException(
-                        "must be a date such as 2026-03-06, a month or a year, or fit the pattern of --date-format, such as M/d/yyyy. A time's zone must be an offset or a full name, such as -05:00 or America/New_York"));
+                .orElseThrow(
+                        () -> new BadInputException(
+                                "must be a date such as 2026-03-06, a month or a year, or fit the pattern of --date-format, such as M/d/yyyy. A time's zone must be an offset or a full name, such as -05:00 or America/New_York"));
         if (date.startsWith(UNSET) && text.contains("0001")) {
             return "";
         }
@@ -178,7 +180,8 @@ final class ReleaseDates {
             hour = ChronoField.CLOCK_HOUR_OF_AMPM.checkValidIntValue(hour) % 12
                     + (half.equalsIgnoreCase("PM") ? 12 : 0);
         }
-        boolean hasSeconds = timed.group("seconds") != null && !timed.group("seconds").matches("[:.,0]+");
+        boolean hasSeconds =
+                timed.group("seconds") != null && !timed.group("seconds").matches("[:.,0]+");
         LocalTime time = LocalTime.of(hour, Integer.parseInt(timed.group("minute")), hasSeconds ? 1 : 0);
         Optional<String> date = readYearFirst(timed.group("date"));
         if (timed.group("zone").isEmpty()) {

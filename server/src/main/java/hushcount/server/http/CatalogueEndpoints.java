@@ -1,7 +1,9 @@
 package hushcount.server.http;
 
+import hushcount.formats.Minutes;
 import hushcount.formats.input.CsvHabit;
 import hushcount.privacy.Parameters;
+import hushcount.privacy.WatchList;
 import hushcount.server.admin.Refusal;
 import hushcount.server.admin.Ticket;
 import hushcount.server.catalogue.Catalogue;
@@ -9,6 +11,8 @@ import hushcount.server.catalogue.CatalogueInput;
 import hushcount.server.catalogue.CatalogueStore;
 import hushcount.server.catalogue.CatalogueUpdate;
 import hushcount.server.catalogue.CatalogueWriter;
+import hushcount.server.catalogue.Scope;
+import hushcount.server.catalogue.UndatedRecords;
 import hushcount.server.read.Access;
 import hushcount.server.read.Names;
 import hushcount.server.read.release.Releases;
@@ -16,13 +20,9 @@ import hushcount.server.read.release.Room;
 import hushcount.server.view.Day;
 import hushcount.server.view.StoredCatalogue;
 import hushcount.server.view.View;
-import hushcount.privacy.WatchList;
-import hushcount.server.catalogue.Scope;
-import hushcount.server.catalogue.UndatedRecords;
-import hushcount.formats.Minutes;
-import java.time.LocalDate;
 import java.io.IOException;
 import java.io.InputStream;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -122,7 +122,15 @@ record CatalogueEndpoints(Releases releases, Access access, CatalogueStore store
         boolean keepsSpaces = query.flag("keep_spaces");
         Set<CsvHabit> habits = CsvHabits.of(query);
         int now = releases.embargoMinute();
-        CatalogueInput input = new CatalogueInput(field, details, query.fields(), separators, dateFormat, keepsSpaces, habits, LocalDate.ofEpochDay(Minutes.day(now)));
+        CatalogueInput input = new CatalogueInput(
+                field,
+                details,
+                query.fields(),
+                separators,
+                dateFormat,
+                keepsSpaces,
+                habits,
+                LocalDate.ofEpochDay(Minutes.day(now)));
         Scope analysts = new Scope(Map.of(), WatchList.timeOf(now));
         Catalogue before = isUpdate ? updated : replacedIn(first, field);
         List<String> warnings = new ArrayList<>();
@@ -131,7 +139,7 @@ record CatalogueEndpoints(Releases releases, Access access, CatalogueStore store
             try (CatalogueWriter writer = new CatalogueWriter(file, field, store::requireRoom)) {
                 Room room = new ReadRoom(exchange);
                 CatalogueUpdate update = new CatalogueUpdate(updated, writer, room::reserve);
-                warnings.addAll(input.copy(body, new UndatedRecords(before, analysts, isUpdate ? update : writer)));
+                warnings.addAll(input.copy(body, isUpdate ? UndatedRecords.inUpdate(before, analysts, update) : UndatedRecords.inReplacement(before, analysts, writer)));
                 update.notes().forEach(warnings::add);
                 View view = releases.freshView();
                 finish(

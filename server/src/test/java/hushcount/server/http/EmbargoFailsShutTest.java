@@ -19,7 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** However a coming release's date is written or forgotten, its record is hidden or the file is refused. */
 class EmbargoFailsShutTest extends WithStagedNode {
-    private static final String STORED = "track,title,released|old,Old,1999|undated,Undated,|soon,Secret,2026-04-01";
+    private static final String STORED = "track,title,released|old,Old,1999|soon,Secret,2026-04-01";
 
     @BeforeEach
     void storeAComingRelease() throws Exception {
@@ -50,7 +50,8 @@ class EmbargoFailsShutTest extends WithStagedNode {
                             .atZone(zone);
             String cell = DateTimeFormatter.ofPattern(form, Locale.ROOT).format(time);
             String pattern = patterns.get(random.nextInt(patterns.size()));
-            String query = pattern.isEmpty() ? "" : "?date_format=" + URLEncoder.encode(pattern, StandardCharsets.UTF_8);
+            String query =
+                    pattern.isEmpty() ? "" : "?date_format=" + URLEncoder.encode(pattern, StandardCharsets.UTF_8);
 
             int status = send(query, "track,title,released|old,Old,1999|new,Secret," + cell)
                     .status();
@@ -86,11 +87,20 @@ class EmbargoFailsShutTest extends WithStagedNode {
     @ParameterizedTest
     @ValueSource(strings = {"", "/update"})
     void aRecordThatTheyHaveSeenMayGoWithoutOne(String route) throws Exception {
-        String file = "track,title,released|old,Older,|undated,Renamed,|soon,Secret,2026-04-01";
+        assertThat(send(route, STORED.replace("Old,1999", "Older,")).status()).isEqualTo(200);
 
-        assertThat(send(route, file).status()).isEqualTo(200);
+        assertThat(shown()).contains("Older").doesNotContain("Secret");
+    }
 
-        assertThat(shown()).contains("Older", "Renamed").doesNotContain("Secret");
+    @Test
+    void aCatalogueThatLeavesOldRecordsUndatedMayBeStoredWithMoreOfThem() throws Exception {
+        String partly = STORED.replace("Old,1999", "Old,");
+        send("", partly);
+
+        assertThat(send("", partly + "|bought,Bought,").status()).isEqualTo(200);
+        assertThat(send("", partly.replace("2026-04-01", "")).status()).isEqualTo(400);
+        assertThat(send("/update", "track,title,released|new,Secret,").status()).isEqualTo(400);
+        assertThat(shown()).contains("Bought").doesNotContain("Secret");
     }
 
     @ParameterizedTest
