@@ -18,4 +18,6 @@
 
 **Idea for the fix.** Give the draft a random name, and create it with `CREATE_NEW`.
 
-Open.
+**Fix.** The draft's name is random.
+
+**Test.** `WholeFileTest` failed before.

@@ -20,4 +20,9 @@
 
 **Idea for the fix.** A cluster that has not taken over from the one that it replaces should refuse the default group, or use one of its own. A name with the run in it would do, if a real recovery may read the topic again. For named groups too, put the run into each commit's `Mark`: a connector that meets another run's mark goes back to its own cluster's bookmark, or stops.
 
-Open.
+**Fix.** `GET /v1/ingest/cluster` names the run, and each commit's metadata carries it. A connector that is assigned a partition with another run's commit goes back to its own cluster's bookmark. A halted cluster's run equals none, since it may yet become a rehearsal.
+A group of its own for each run was the other way, but a real recovery would then read the whole topic again, and a named group would stay exposed.
+
+**Cost.** After a real recovery the connector reads again from the backup's bookmark, and those events are mostly `late`. While a rehearsal shares the live group, the partitions that it holds reach the live cluster only once it stops.
+
+**Test.** `CommitReasonsTest.whatARehearsalHasReadInTheLiveGroupIsReadAgain` fails without the check.
