@@ -6,7 +6,7 @@ import org.apache.kafka.common.TopicPartition;
 
 /** A copy of a group's committed offsets that outlasts Kafka's own. If it is behind, a gap is reported too large, and never too small. */
 interface Bookmark {
-    /** @param offset the first that the group had not read of the topic with that id */
+    /** The first offset that the group had not read of the topic with that id. */
     record Spot(String topicId, long offset) {}
 
     /** By partition. There are none if the group is new. */

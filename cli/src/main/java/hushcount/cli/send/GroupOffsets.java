@@ -44,7 +44,12 @@ final class GroupOffsets implements ConsumerRebalanceListener {
     private int newStarts;
 
     GroupOffsets(
-            Consumer<?, ?> consumer, TopicIdentity topic, Positions positions, Bookmark bookmark, String run, Refusals refusals) {
+            Consumer<?, ?> consumer,
+            TopicIdentity topic,
+            Positions positions,
+            Bookmark bookmark,
+            String run,
+            Refusals refusals) {
         this.consumer = consumer;
         this.topic = topic;
         this.positions = positions;
@@ -112,7 +117,8 @@ final class GroupOffsets implements ConsumerRebalanceListener {
             return;
         }
         startOverIfTopicChanged();
-        Map<TopicPartition, OffsetAndMetadata> committed = new HashMap<>(consumer.committed(unchecked, COMMIT_PATIENCE));
+        Map<TopicPartition, OffsetAndMetadata> committed =
+                new HashMap<>(consumer.committed(unchecked, COMMIT_PATIENCE));
         Set<TopicPartition> old = ofEarlierTopic(committed);
         committed.values().removeIf(offset -> offset == null || !Mark.isOfOtherRun(offset, run));
         committed.keySet().removeAll(old);
@@ -134,9 +140,10 @@ final class GroupOffsets implements ConsumerRebalanceListener {
             long next = spot == null ? first : topic.mayHaveBeen(spot.topicId()) ? spot.offset() : 0;
             positions.restartAt(partition, next);
             consumer.seek(partition, next);
-            Progress.note(("The group's offset in %s is that of another run of the cluster, such as a rehearsal. This one goes on"
-                            + " from its own, %d.")
-                    .formatted(TopicRecords.sourceOf(partition), next));
+            Progress.note(
+                    ("The group's offset in %s is that of another run of the cluster, such as a rehearsal. This one goes on"
+                                    + " from its own, %d.")
+                            .formatted(TopicRecords.sourceOf(partition), next));
         });
     }
 
@@ -213,7 +220,8 @@ final class GroupOffsets implements ConsumerRebalanceListener {
         committed
                 .values()
                 .removeIf(offset -> offset == null
-                        || Mark.isOfOtherRun(offset, run) || !Mark.topicOf(offset).map(topic::mayHaveBeen).orElse(true));
+                        || Mark.isOfOtherRun(offset, run)
+                        || !Mark.topicOf(offset).map(topic::mayHaveBeen).orElse(true));
         return committed;
     }
 

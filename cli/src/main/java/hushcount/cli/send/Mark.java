@@ -2,12 +2,12 @@ package hushcount.cli.send;
 
 import hushcount.formats.Json;
 import hushcount.server.identity.Sha256;
+import hushcount.wire.Greeting;
 import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import hushcount.wire.Greeting;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +37,8 @@ record Mark(String options) {
 
     /** The offset must be {@link #plain} or {@link #held}. */
     static OffsetAndMetadata signed(OffsetAndMetadata marked, String topicId, String run) {
-        String metadata = "%s topic=%s run=%s%s".formatted(NAME, topicId, run, marked.metadata().substring(NAME.length()));
+        String metadata = "%s topic=%s run=%s%s"
+                .formatted(NAME, topicId, run, marked.metadata().substring(NAME.length()));
         return new OffsetAndMetadata(marked.offset(), marked.leaderEpoch(), metadata);
     }
 

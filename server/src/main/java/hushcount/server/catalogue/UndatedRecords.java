@@ -12,7 +12,8 @@ import java.util.List;
  * @param stored the catalogue that is being replaced or updated, with its hidden rows
  * @param analysts what a reader under the embargo sees now
  */
-public record UndatedRecords(Catalogue stored, Scope analysts, boolean newOnesNeedDates, CatalogueInput.Sink out) implements CatalogueInput.Sink {
+public record UndatedRecords(Catalogue stored, Scope analysts, boolean newOnesNeedDates, CatalogueInput.Sink out)
+        implements CatalogueInput.Sink {
     public static UndatedRecords inUpdate(Catalogue stored, Scope analysts, CatalogueInput.Sink out) {
         return new UndatedRecords(stored, analysts, true, out);
     }
@@ -26,7 +27,9 @@ public record UndatedRecords(Catalogue stored, Scope analysts, boolean newOnesNe
     @Override
     public void add(List<String> cells) throws IOException {
         Row row = new Row(cells.getFirst(), cells.subList(1, cells.size()));
-        if (row.get(Catalogue.RELEASED).isEmpty() && stored.columns().contains(Catalogue.RELEASED) && !mayBeShown(row)) {
+        if (row.get(Catalogue.RELEASED).isEmpty()
+                && stored.columns().contains(Catalogue.RELEASED)
+                && !mayBeShown(row)) {
             throw new Refusal(
                     400,
                     ("The catalogue was not changed: the %s \"%s\" has no \"released\", and analysts have not seen its record."

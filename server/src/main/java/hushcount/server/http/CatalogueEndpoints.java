@@ -139,7 +139,11 @@ record CatalogueEndpoints(Releases releases, Access access, CatalogueStore store
             try (CatalogueWriter writer = new CatalogueWriter(file, field, store::requireRoom)) {
                 Room room = new ReadRoom(exchange);
                 CatalogueUpdate update = new CatalogueUpdate(updated, writer, room::reserve);
-                warnings.addAll(input.copy(body, isUpdate ? UndatedRecords.inUpdate(before, analysts, update) : UndatedRecords.inReplacement(before, analysts, writer)));
+                warnings.addAll(input.copy(
+                        body,
+                        isUpdate
+                                ? UndatedRecords.inUpdate(before, analysts, update)
+                                : UndatedRecords.inReplacement(before, analysts, writer)));
                 update.notes().forEach(warnings::add);
                 View view = releases.freshView();
                 finish(
