@@ -159,7 +159,9 @@ public final class KeyJudge {
         // Without a catalogue, nothing tells which field is the track's.
         boolean mayBeItem = present.rows() == 0 || field.equals(present.field());
         boolean areHerEvents = values.keySet().containsAll(scope.where().keySet()) && scope.allowsFieldsOf(values);
-        return !mayBeItem || areHerEvents || (present.rows() > 0 && !seen.rowsOf(value).isEmpty());
+        return !mayBeItem
+                || areHerEvents
+                || (present.rows() > 0 && !seen.rowsOf(value).isEmpty());
     }
 
     private boolean remembered(Question question, BooleanSupplier answer) {

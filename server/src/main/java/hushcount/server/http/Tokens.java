@@ -54,7 +54,13 @@ final class Tokens {
         }
     }
 
-    Tokens(ClusterView views, Releases releases, ControllerClient controller, NodeHealth health, Providers providers, Person.Names names) {
+    Tokens(
+            ClusterView views,
+            Releases releases,
+            ControllerClient controller,
+            NodeHealth health,
+            Providers providers,
+            Person.Names names) {
         this.names = names;
         this.providers = providers;
         this.views = views;

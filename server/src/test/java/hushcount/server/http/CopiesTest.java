@@ -100,7 +100,8 @@ class CopiesTest extends WithStagedNode {
         record(List.of(Map.of("track", "old", "region", "DE"), Map.of("track", "ahead", "album", "Secret")));
 
         assertThat(conditionsFor("harbour", "")).containsExactly("{'track':'ahead'}");
-        assertThat(conditionsFor("harbour", "?key=label,region")).containsExactly("{'region':'DE'}", "{'track':'ahead'}");
+        assertThat(conditionsFor("harbour", "?key=label,region"))
+                .containsExactly("{'region':'DE'}", "{'track':'ahead'}");
         assertThat(conditionsFor("analyst", "")).containsExactly("{'region':'DE','track':'old'}", "{'track':'ahead'}");
         assertThat(conditionsFor("operator", "")).contains("{'album':'Secret','track':'ahead'}");
     }
@@ -132,8 +133,11 @@ class CopiesTest extends WithStagedNode {
                     JsonNode row = node.send(node.request(token, "/v1/counts?track=" + track + "&region=" + region))
                             .json();
                     assertThat(told.stream()
-                                    .anyMatch(one -> one.path("track").asString(track).equals(track)
-                                            && one.path("region").asString(region).equals(region)))
+                                    .anyMatch(one ->
+                                            one.path("track").asString(track).equals(track)
+                                                    && one.path("region")
+                                                            .asString(region)
+                                                            .equals(region)))
                             .as("%s for %s", where, token)
                             .isEqualTo(row.required("incomplete").asBoolean());
                 }

@@ -133,7 +133,10 @@ class SignOnTest extends WithStagedNode {
             String alone = provider.sign(provider.memberOf().claim("markets", claim.getKey()));
             String member = provider.sign(provider.memberOf("america").claim("markets", claim.getKey()));
 
-            assertThat(node.send(node.request(alone, "/v1/top")).json().path("detail").asString(""))
+            assertThat(node.send(node.request(alone, "/v1/top"))
+                            .json()
+                            .path("detail")
+                            .asString(""))
                     .contains(claim.getValue());
             assertThat(statusIn("US", member)).isEqualTo(200);
         }

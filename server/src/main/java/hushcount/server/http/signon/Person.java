@@ -103,7 +103,9 @@ public record Person(Registration registration, IDTokenClaimsSet claims) {
     /** Empty if a claim is missing or has no value, since a token without that part of its scope would see everything. */
     private Optional<Token> withClaimedScope(Token token, Names names) {
         Map<String, List<String>> where = new TreeMap<>(token.grant().where());
-        Objects.requireNonNull(token.signOn()).whereFrom().forEach((name, claim) -> where.put(name, valuesOf(claim, name, names)));
+        Objects.requireNonNull(token.signOn())
+                .whereFrom()
+                .forEach((name, claim) -> where.put(name, valuesOf(claim, name, names)));
         if (where.containsValue(List.of())) {
             return Optional.empty();
         }
@@ -118,7 +120,8 @@ public record Person(Registration registration, IDTokenClaimsSet claims) {
     /** Sorted, so that the same values are the same reader. */
     private List<String> valuesOf(String claim, String column, Names names) {
         Object given = claims.getClaim(claim);
-        // Cognito writes several values as "[Harbour, Quay]". Names may have commas and brackets, so it cannot be split.
+        // Cognito writes several values as "[Harbour, Quay]". Names may have commas and brackets, so it cannot be
+        // split.
         if (given instanceof String text && text.startsWith("[") && text.endsWith("]") && !names.has(column, text)) {
             throw new Refusal(
                     403,

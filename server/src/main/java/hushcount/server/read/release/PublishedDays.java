@@ -53,7 +53,8 @@ public record PublishedDays(
                         .filter(day -> day.number() >= firstDay)
                         .flatMap(day -> view.newestOf(day.number()).stream())
                         .filter(newest -> view.standing(newest.proof().minute()) instanceof View.Published)
-                        .map(newest -> outline(view, newest.day(), newest.proof().minute()))
+                        .map(newest ->
+                                outline(view, newest.day(), newest.proof().minute()))
                         .toList());
     }
 
@@ -74,7 +75,7 @@ public record PublishedDays(
         return new Key(
                 spec.fields(),
                 spec.minutesPerRelease(),
-!spec.rule().fromCatalogue().isEmpty(),
+                !spec.rule().fromCatalogue().isEmpty(),
                 List.copyOf(spec.rule().where().keySet()));
     }
 }
