@@ -149,7 +149,7 @@ paths:
       summary: Releases as they are published, without gaps (role analyst)
       description: >-
         It starts at from, by default the next minute, and ends at to, by default never. It breaks if its node cannot reach the
-        controller, or at a lost minute that may yet be restored.
+        controller, or at a lost minute that may yet be restored. A range that holds a day which can still be imported gives 404.
       parameters:
         - $ref: "#/components/parameters/from"
         - $ref: "#/components/parameters/to"

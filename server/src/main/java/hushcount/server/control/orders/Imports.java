@@ -13,7 +13,6 @@ import hushcount.server.view.Schedule;
 import hushcount.server.view.SpentBudget;
 import hushcount.server.view.StagedImport;
 import hushcount.server.view.StoredCatalogue;
-import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.Comparator;
@@ -36,9 +35,6 @@ import java.util.stream.Stream;
  * its import is killed, and however many run at the same time.
  */
 record Imports(ControllerState state) {
-    /** A day that lacks more than this, since live events may be that old, would misguide readers and the next plan. */
-    private static final Duration MOST_LEFT_OUT = Duration.ofHours(1);
-
     private static final int MOST_DAYS = 3660;
 
     ImportOutlook outlook(LocalDate from, LocalDate to) {
@@ -148,7 +144,7 @@ record Imports(ControllerState state) {
         if (day < Math.max(state.schedule().firstRetainedDay(), Retention.firstAdmittedDay(state))) {
             throw new Refusal(410, name + " is past the retention.");
         }
-        if (liveFromMillis() < Minutes.startMillis(Minutes.firstOf(day + 1)) - MOST_LEFT_OUT.toMillis()) {
+        if (state.view().importableDays().overlapsLiveEvents(day)) {
             throw new Refusal(
                     409,
                     "%s cannot be imported: under its first time.lateness, the cluster may have counted events from %s on."
@@ -156,18 +152,7 @@ record Imports(ControllerState state) {
         }
     }
 
-    /**
-     * The earliest time of an event that the ledgers may ever have accepted. No later day reaches further back than the first one's
-     * midnight, since no lateness is over a day.
-     */
     private long liveFromMillis() {
-        int firstDay = state.view().firstLiveDay();
-        Duration limit = state.schedule()
-                .day(firstDay)
-                .map(day -> day.lateness().limit())
-                .orElse(Duration.ofDays(1));
-        return Math.min(
-                Minutes.startMillis(Minutes.firstOf(firstDay)),
-                Minutes.startMillis(state.topology().origin().firstMinute()) - limit.toMillis());
+        return state.view().importableDays().liveFromMillis();
     }
 }

@@ -28,7 +28,7 @@ import hushcount.server.view.Day;
 import hushcount.server.view.Incident;
 import hushcount.server.view.Progress;
 import hushcount.server.view.Roster;
-import hushcount.server.view.StagedViews;
+import hushcount.server.view.LaggingViews;
 import hushcount.server.view.View;
 import java.time.Duration;
 import java.time.Instant;
@@ -561,6 +561,20 @@ class ControllerBackupTest {
     }
 
     @Test
+    void afterALossTheDaysBeforeTheFirstOnRecordMayHaveBeenImported() {
+        assertThat(budget(DAY - 2, DAY)).containsEntry("days", 1).containsEntry("complete", true);
+        ControllerBackup backup = backUp();
+        recreateFromCopiesAtNoonOf(0);
+        cluster.order(new AdminRequest.Claim(""));
+        restore(backup);
+        abandon();
+        assertThat(budget(DAY - 2, DAY))
+                .containsEntry("complete", false)
+                .containsEntry("unrecorded_days", List.of("2026-03-03", "2026-03-04"));
+        assertThat(budget(DAY - 1, DAY - 1)).containsEntry("complete", false);
+    }
+
+    @Test
     void nothingIsSaidOfWhatFollowsTheLastReleaseWhileTheStoreIsAwaited() {
         awaitsStore = true;
         assertThatThrownBy(() -> budget(null, null)).hasMessageContaining("cannot tell");
@@ -569,17 +583,13 @@ class ControllerBackupTest {
     }
 
     private Map<String, Object> budget(Integer from, Integer to) {
-        StagedViews views = new StagedViews() {
-            {
-                show(cluster.state.view());
-            }
-
+        LaggingViews views = new LaggingViews(cluster.state.view(), cluster.state.view()) {
             @Override
             public boolean hasCheckedStart() {
                 return !awaitsStore;
             }
         };
-        return new PrivacyReport(new Releases(Environment.SYSTEM, views, null)).ofDays(from, to, now);
+        return new PrivacyReport(views.releases()).ofDays(from, to, now);
     }
 
     private void store(String catalogue, Instant restoredFrom) {

@@ -20,6 +20,12 @@ import hushcount.server.view.Level;
 import hushcount.server.view.Publication;
 import hushcount.server.view.StagedImport;
 import hushcount.server.view.View;
+import hushcount.server.view.View.Unreadable;
+import hushcount.server.view.LaggingViews;
+import hushcount.server.read.PrivacyReport;
+import hushcount.privacy.adaptive.Guarantee;
+import java.util.Set;
+import java.util.HashSet;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -45,7 +51,7 @@ class ImportsTest {
     void aStagedDayIsNeitherReadNorChargedAndAClosedOneIsBoth() {
         Day day = counted(FIRST - 3);
         StagedImport staged = stage(day);
-        assertThat(cluster.state.view().standing(Minutes.firstOf(FIRST - 3))).isEqualTo(View.Unreadable.NEVER);
+        assertThat(cluster.state.view().standing(Minutes.firstOf(FIRST - 3))).isEqualTo(Unreadable.IMPORTABLE);
         assertThat(cluster.state.schedule().spent().byDay()).doesNotContainKey(FIRST - 3);
 
         close(staged);
@@ -99,6 +105,49 @@ class ImportsTest {
             }
             assertThat(shown).isNotEmpty();
         }
+    }
+
+    /** Days come in and expire in any order, and a reader asks a node that has any of the views so far. */
+    @Test
+    void noReaderTakesADayThatCanStillComeForOneWithoutARelease() {
+        for (int seed = 0; seed < 20; seed++) {
+            SplittableRandom random = new SplittableRandom(seed);
+            Duration lateness = Duration.ofHours(random.nextInt(23, 25));
+            cluster = new PaperCluster(3, 0, Settings.DEFAULT.withLateness(Lateness.of(lateness)));
+            List<View> views = new ArrayList<>(List.of(cluster.state.view()));
+            Set<Integer> imported = new HashSet<>();
+            for (int step = 0; step < 12; step++) {
+                int day = FIRST - random.nextInt(1, 9);
+                int noon = Minutes.firstOf(day) + 720;
+                View old = views.get(random.nextInt(views.size()));
+                View fresh = cluster.state.view();
+                assertThat(new LaggingViews(old, fresh).releases().viewFor(noon).standing(noon) == Unreadable.IMPORTABLE)
+                        .isEqualTo(fresh.standing(noon) == Unreadable.IMPORTABLE);
+                assertThat(new PrivacyReport(new LaggingViews(old, fresh).releases()).ofDays(FIRST - 8, FIRST, 0))
+                        .containsEntry("complete", true)
+                        .containsEntry(
+                                "epsilon",
+                                Guarantee.ofDays(Collections.nCopies(imported.size() + 1, firstPlan()))
+                                        .epsilon());
+                if (random.nextInt(4) == 0) {
+                    int kept = Math.max(day, fresh.schedule().firstRetainedDay());
+                    cluster.commit(cluster.state.with(
+                            fresh.schedule().retainingFrom(kept).withoutDaysBefore(kept)));
+                } else if (fresh.standing(noon) == Unreadable.IMPORTABLE) {
+                    close(stage(counted(day, firstPlan())));
+                    imported.add(day);
+                    assertThat(views).allMatch(earlier -> earlier.standing(noon) == Unreadable.IMPORTABLE);
+                } else {
+                    assertThatThrownBy(() -> stage(counted(day))).isInstanceOf(Refusal.class);
+                }
+                views.add(cluster.state.view());
+            }
+            assertThat(imported).isNotEmpty();
+        }
+    }
+
+    private Parameters firstPlan() {
+        return cluster.state.schedule().day(FIRST).orElseThrow().spending().parameters();
     }
 
     @Test
