@@ -133,6 +133,7 @@ paths:
       description: NDJSON unless another format is asked for. Its since must lie within the release's day.
       parameters:
         - {name: error_parts, in: query, description: "Adds the part_ columns of the change or, without since, of the total.", schema: {type: boolean}}
+        - {name: as_published, in: query, description: Keeps records hidden that were released after this minute., schema: {type: boolean, default: false}}
         - {name: with_minute, in: query, description: Puts the minute in each row., schema: {type: boolean, default: false}}
         - {name: minute, in: path, required: true, schema: {type: string}, example: latest}
         - $ref: "#/components/parameters/since"

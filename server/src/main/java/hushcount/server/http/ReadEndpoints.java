@@ -108,6 +108,7 @@ final class ReadEndpoints {
         Set<Extra> extras = EnumSet.noneOf(Extra.class);
         extras.addAll(query.flag("with_minute") ? Set.of(Extra.MINUTE) : Set.of());
         extras.addAll(query.flag("error_parts") ? Set.of(Extra.ERROR_PARTS) : Set.of());
+        boolean asPublished = query.flag("as_published");
         Integer minute = LocalTimes.UTC.release(exchange.segment());
         String since = query.option("since");
         Selection selection = query.selection();
@@ -119,8 +120,10 @@ final class ReadEndpoints {
         }
         exchange.reply().requireChunks();
         makeRoomForPages(exchange);
-        Listings listings = access.listings(
-                exchange.token(), release.minute(), new ReadRoom(exchange, format != RowFormat.PARQUET));
+        ReadRoom room = new ReadRoom(exchange, format != RowFormat.PARQUET);
+        Listings listings = asPublished
+                ? access.listingsAsPublished(exchange.token(), release.minute(), room)
+                : access.listings(exchange.token(), release.minute(), room);
         send(exchange, listings.all(release, period, selection, extras), format);
     }
 

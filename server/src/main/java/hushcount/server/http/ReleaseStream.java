@@ -78,7 +78,7 @@ final class ReleaseStream {
         OptionalInt open = view.importableDays().lastWithin(from, to);
         if (open.isPresent()) {
             throw new Refusal(
-                    404,
+                    Refusal.Type.MAY_BE_IMPORTED,
                     "%s has no release so far, but can still be imported, so a stream does not pass it. Import it, or read from %s on."
                             .formatted(Minutes.formatDay(open.getAsInt()), Minutes.formatDay(open.getAsInt() + 1)));
         }

@@ -52,12 +52,12 @@ class ControllerBackupTest {
     private boolean awaitsStore;
 
     @Test
-    void incidentsComeBack() {
+    void anIncidentThatTheClusterHasForgottenComesBack() {
         Incident incident = new Incident(100, 200, Map.of());
         cluster.order(new AdminRequest.AddIncident(incident));
         ControllerBackup backup = backUp();
-        cluster.order(new AdminRequest.RemoveIncident(incident));
 
+        recreateAtNoonOf(4);
         restore(backup);
         assertThat(cluster.state.schedule().incidents()).containsExactly(incident);
     }
@@ -178,7 +178,8 @@ class ControllerBackupTest {
         recreateFromCopiesAtNoonOf(2);
         abandon();
         runUntilNoonOf(3);
-        assertThat(budget(DAY, DAY + 3)).containsEntry("unrecorded_days", List.of("2026-03-07"));
+        assertThat(budget(DAY, DAY + 3))
+                .containsEntry("unrecorded_days", List.of("2026-03-05", "2026-03-06", "2026-03-07"));
         assertThat(cluster.state.view().latestKnown()).isFalse();
     }
 

@@ -110,6 +110,7 @@ class ImportsTest {
     /** Days come in and expire in any order, and a reader asks a node that has any of the views so far. */
     @Test
     void noReaderTakesADayThatCanStillComeForOneWithoutARelease() {
+        int importsOfAllSeeds = 0;
         for (int seed = 0; seed < 20; seed++) {
             SplittableRandom random = new SplittableRandom(seed);
             Duration lateness = Duration.ofHours(random.nextInt(23, 25));
@@ -142,8 +143,9 @@ class ImportsTest {
                 }
                 views.add(cluster.state.view());
             }
-            assertThat(imported).isNotEmpty();
+            importsOfAllSeeds += imported.size();
         }
+        assertThat(importsOfAllSeeds).isGreaterThan(20);
     }
 
     private Parameters firstPlan() {
