@@ -92,6 +92,9 @@ class ImportIT {
         startImport(other, "2026-03-03", "2026-03-04")
                 .finish()
                 .failsWith("2026-03-04 is in already, with other events");
+        startImport(work.resolve("plays.ndjson"), "2026-03-03", "2026-03-04")
+                .finish()
+                .failsWith("2026-03-03 has no valid event", "--accept 2026-03-03");
         startImport(other, "2026-03-04", "2026-03-06").finish().failsWith("2026-03-06 cannot be imported");
         assertThat(analyst.get("/v1/counts?track=hit&region=US&minute=2026-03-03")
                         .status())

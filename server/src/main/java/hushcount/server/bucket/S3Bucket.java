@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.HttpURLConnection;
+import java.net.HttpURLConnection;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -267,6 +268,11 @@ public final class S3Bucket implements Bucket {
             throw new IOException(
                     "cannot %s in s3://%s/%s: %s".formatted(action, address.bucket(), address.folder(), reason(e)), e);
         }
+    }
+
+    /** Whether one of its methods failed because the keys do not allow the request. */
+    public static boolean isDenial(IOException failure) {
+        return failure.getCause() instanceof S3Exception refusal && refusal.statusCode() == HttpURLConnection.HTTP_FORBIDDEN;
     }
 
     private static String reason(RuntimeException failure) {
