@@ -116,6 +116,14 @@ final class ImportCommand implements Callable<Integer> {
         }
         ImportOutlook outlook =
                 Json.MAPPER.treeToValue(cluster.admin(new AdminRequest.CheckImport(from, to)), ImportOutlook.class);
+        ImportRecord record = new ImportRecord(
+                new ClusterDirectory(dir).admin(), outlook.settings().store() != null);
+        record.requireNoneOf(days().stream()
+                .filter(day -> !outlook.imported().containsKey(day))
+                .toList());
+        for (LocalDate day : outlook.imported().keySet()) {
+            record.add(day);
+        }
         try (Refusals refusals = refused.open(input.files());
                 PastEvents events = new PastEvents(outlook.settings(), genesis, totals, refusals)) {
             RowRules rules = RowRules.fixed(layout, outlook.settings().privacy().fields(), true);
@@ -127,7 +135,7 @@ final class ImportCommand implements Callable<Integer> {
             requireWholeDays(events, outlook.imported().keySet());
             if (!dryRun) {
                 for (List<LocalDate> days : missingDays(outlook.imported())) {
-                    events.count(days, new Steps(cluster, keyIn(dir), events, days.getFirst()));
+                    events.count(days, new Steps(cluster, keyIn(dir), record, events, days.getFirst()));
                 }
                 System.out.println(totals.reportBeside(events.leftOut(), json));
             }
@@ -201,7 +209,7 @@ final class ImportCommand implements Callable<Integer> {
     }
 
     /** Carries days between the cluster and the throw-away node that counts a stretch. */
-    private record Steps(Api cluster, Path key, PastEvents events, LocalDate first) implements PastEvents.Steps {
+    private record Steps(Api cluster, Path key, ImportRecord record, PastEvents events, LocalDate first) implements PastEvents.Steps {
         /** The first plan learns from the day before as the cluster has it. To count that day again would spend a second budget. */
         @Override
         public void begin(LocalCluster standIn) throws IOException {
@@ -219,6 +227,7 @@ final class ImportCommand implements Callable<Integer> {
         public void take(LocalCluster standIn, LocalDate day) throws IOException {
             new DayTransfer(standIn.api(Role.OPERATOR), keyIn(standIn.directory()), cluster, scratchIn(standIn))
                     .importDay(day, events.digestOf(day));
+            record.add(day);
             Progress.note("Imported " + day + ", with " + Totals.grouped(events.eventsOf(day)) + " events.");
         }
 

@@ -11,6 +11,7 @@ import hushcount.server.control.link.ControllerLink;
 import hushcount.server.control.orders.ClosedDay;
 import hushcount.server.control.orders.ControllerBackup;
 import hushcount.server.control.orders.Protocol;
+import hushcount.server.control.plan.CeilingGuard;
 import hushcount.server.counter.CounterService;
 import hushcount.server.counter.copy.Backups;
 import hushcount.server.counter.file.DamageException;
@@ -91,7 +92,7 @@ public final class SealedBackups implements DayBackups {
         archives = counter.backups();
         store = new StoreRestore(env, peers, controller, counter.remoteDays());
         days = new DayRestore(controller, archives, store);
-        imports = days.importer(importMarks);
+        imports = days.importer(importMarks, new CeilingGuard(genesis.ceiling()));
         byte[] secret = ByteBuffer.allocate(2 * Long.BYTES)
                 .putLong(genesis.countKey().k0())
                 .putLong(genesis.countKey().k1())

@@ -2,6 +2,7 @@ package hushcount.server.view;
 
 import hushcount.formats.Minutes;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.stream.IntStream;
 
@@ -14,7 +15,7 @@ public record ImportableDays(View view) {
     private static final Duration MOST_LEFT_OUT = Duration.ofHours(1);
 
     /** A halt does not count here, since the cluster may go on from it with nothing lost. */
-    boolean contains(int day) {
+    public boolean contains(int day) {
         Schedule schedule = view.schedule();
         return day < view.firstLiveDay()
                 && day >= firstPossibleDay()
@@ -22,6 +23,13 @@ public record ImportableDays(View view) {
                 && schedule.day(day).isEmpty()
                 && schedule.expired().stream().noneMatch(spent -> spent.firstDay() <= day && day <= spent.lastDay())
                 && !overlapsLiveEvents(day);
+    }
+
+    /** The one whose count is {@linkplain StagedImport#pinned pinned}, so that the counters must move and repair its archives. */
+    public Optional<Day> pinned() {
+        return Optional.ofNullable(view.schedule().importing())
+                .filter(staged -> staged.mustBeFinished() && contains(staged.day().number()))
+                .map(StagedImport::day);
     }
 
     /** The first of them that has a minute from the one to the other. */

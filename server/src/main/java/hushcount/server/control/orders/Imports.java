@@ -27,11 +27,12 @@ import java.util.stream.Stream;
  *
  * <pre>
  * from       to         when
- * no record  staged     its plan and last publication arrive. They replace any other staged day.
- * staged     closed     two holders of every counter shard have its archive
+ * no record  staged     its plan and last publication arrive. They replace any other staged day that is not pinned.
+ * staged     pinned     two holders of every counter shard have its archive
+ * pinned     closed     the object store, if there is one, has its mark
  * </pre>
  *
- * <p>Only the second step shows values, and a day takes it once. So a day spends its budget once and appears whole, however often
+ * <p>Only the last step shows values, and a day takes it once. So a day spends its budget once and appears whole, however often
  * its import is killed, and however many run at the same time.
  */
 record Imports(ControllerState state) {
@@ -57,30 +58,49 @@ record Imports(ControllerState state) {
         return new ImportOutlook(state.policy().settings(), imported, Instant.ofEpochMilli(liveFromMillis()));
     }
 
-    /** The answer has the version that {@link #close} must name, or 0 if this very day is in already. */
-    Decision stage(Day day) {
+    /**
+     * The answer has the version that {@link #close} must name, or 0 if this very day is in already.
+     *
+     * @param seenVersion 0 at first. The day's own version pins it, and that of a pinned one which cannot be closed replaces that.
+     */
+    Decision stage(Day day, long seenVersion) {
         Schedule old = state.schedule();
         if (isIn(day)) {
             return answer(state, 0);
         }
-        requireSound(day);
+        requireWholeAndFree(day);
         StagedImport staged = old.importing();
-        if (staged != null && staged.day().equals(day)) {
+        boolean isStaged = staged != null && staged.day().equals(day);
+        if (staged != null && staged.mustBeFinished() && isStaged) {
             return answer(state, staged.version());
+        }
+        boolean isSeen = staged != null && staged.version() == seenVersion;
+        if (!isSeen && (seenVersion != 0 || (staged != null && staged.mustBeFinished()))) {
+            throw anotherHasBegun();
+        }
+        requirePresentSettings(day);
+        if (staged != null && isStaged) {
+            boolean pins = isSeen && !state.topology().roster().level().admitsRelease6();
+            return answer(pins ? state.with(old.with(staged.pin())) : state, staged.version());
         }
         StagedImport next = new StagedImport(day, old.version() + 1);
         return answer(CounterPlanner.grow(state, day.counterShards()).with(old.with(next)), next.version());
     }
 
-    /** @param version under which the counters were seen to have its archives. Since another was staged, they may have that one's. */
+    /**
+     * The day may have its mark by now, so it is closed with the plan that it has, whatever has become of the settings.
+     *
+     * @param version under which the counters were seen to have its archives. Since another was staged, they may have that one's.
+     */
     Decision close(Day day, long version) {
         if (isIn(day)) {
             return answer(state, 0);
         }
-        requireSound(day);
+        requireWholeAndFree(day);
         Schedule old = state.schedule();
-        if (!new StagedImport(day, version).equals(old.importing())) {
-            throw new Refusal(409, "Another import has begun. Run one at a time.");
+        StagedImport staged = old.importing();
+        if (staged == null || staged.version() != version || !staged.day().equals(day)) {
+            throw anotherHasBegun();
         }
         List<Day> days = Stream.concat(old.days().stream(), Stream.of(day))
                 .sorted(Comparator.comparingInt(Day::number))
@@ -95,6 +115,10 @@ record Imports(ControllerState state) {
         return new Decision(next, "import " + Minutes.formatDay(day.number()), Map.of("staged", 0));
     }
 
+    private static Refusal anotherHasBegun() {
+        return new Refusal(409, "Another import has begun. Run one at a time.");
+    }
+
     private static Decision answer(ControllerState next, long version) {
         return new Decision(next, null, Map.of("staged", version));
     }
@@ -106,7 +130,7 @@ record Imports(ControllerState state) {
                 .isPresent();
     }
 
-    private void requireSound(Day day) {
+    private void requireWholeAndFree(Day day) {
         requireFree(day.number(), state.schedule().spent());
         if (day.importedInput() == null
                 || day.firstMinute() != Minutes.firstOf(day.number())
@@ -114,6 +138,9 @@ record Imports(ControllerState state) {
                 || day.closing().minute() != Minutes.lastOf(day.number())) {
             throw new Refusal(400, "Only a whole day can be imported.");
         }
+    }
+
+    private void requirePresentSettings(Day day) {
         StoredCatalogue stored = state.schedule().catalogue();
         String frozen = day.plan().catalogue();
         if (!SpentBudget.covers(

@@ -10,6 +10,9 @@ import hushcount.privacy.DaySecret;
 import hushcount.privacy.Parameters;
 import hushcount.server.admin.ImportOutlook;
 import hushcount.server.admin.Refusal;
+import hushcount.server.admin.AdminRequest;
+import hushcount.formats.Json;
+import hushcount.server.settings.SettingsToml;
 import hushcount.server.control.PaperCluster;
 import hushcount.server.control.release.Calendar;
 import hushcount.server.settings.Lateness;
@@ -78,7 +81,7 @@ class ImportsTest {
                     switch (random.nextInt(4)) {
                         case 0 ->
                             cluster.commit(imports()
-                                    .stage(tries.get(random.nextInt(tries.size())))
+                                    .stage(tries.get(random.nextInt(tries.size())), 0)
                                     .next());
                         case 1 -> {
                             if (staged != null) {
@@ -199,6 +202,27 @@ class ImportsTest {
         assertThatThrownBy(() -> outlook(FIRST - 2, FIRST - 2)).hasMessageContaining("finalize");
     }
 
+    @Test
+    void aPinnedDayIsNotReplacedAndIsClosedWhateverBecomesOfTheSettings() {
+        StagedImport staged = stage(counted(FIRST - 3));
+        cluster.commit(imports().stage(staged.day(), staged.version()).next());
+        assertThat(cluster.state.view().importableDays().pinned()).contains(staged.day());
+        assertThatThrownBy(() -> stage(counted(FIRST - 4))).hasMessageContaining("Another import");
+
+        cluster.order(new AdminRequest.ApplyConfig(SettingsToml.parse("privacy.epsilon = 1")));
+        close(staged);
+        assertThat(cluster.state.schedule().day(FIRST - 3)).contains(staged.day());
+    }
+
+    @Test
+    void nothingIsPinnedWhile6CouldNotReadThat() {
+        cluster.state = cluster.state.withNext(cluster.state.topology().roster().with(Level.at(6)));
+        StagedImport staged = stage(counted(FIRST - 3));
+        cluster.commit(imports().stage(staged.day(), staged.version()).next());
+        assertThat(Json.MAPPER.writeValueAsString(cluster.state.schedule())).doesNotContain("pinned");
+        close(staged);
+    }
+
     private Day counted(int day) {
         return counted(day, Parameters.DEFAULT);
     }
@@ -222,7 +246,7 @@ class ImportsTest {
     }
 
     private StagedImport stage(Day day) {
-        cluster.commit(imports().stage(day).next());
+        cluster.commit(imports().stage(day, 0).next());
         return Objects.requireNonNull(cluster.state.schedule().importing());
     }
 
