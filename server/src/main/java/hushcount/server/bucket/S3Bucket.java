@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.HttpURLConnection;
-import java.net.HttpURLConnection;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -272,7 +271,8 @@ public final class S3Bucket implements Bucket {
 
     /** Whether one of its methods failed because the keys do not allow the request. */
     public static boolean isDenial(IOException failure) {
-        return failure.getCause() instanceof S3Exception refusal && refusal.statusCode() == HttpURLConnection.HTTP_FORBIDDEN;
+        return failure.getCause() instanceof S3Exception refusal
+                && refusal.statusCode() == HttpURLConnection.HTTP_FORBIDDEN;
     }
 
     private static String reason(RuntimeException failure) {

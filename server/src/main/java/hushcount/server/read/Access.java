@@ -94,7 +94,9 @@ public final class Access {
 
     /** The embargo goes by the cluster's time, which neither this node's clock nor the request can move ahead. */
     private Scope scopeOf(Token token, int latestMinute) {
-        return new Scope(token.grant().where(), seesAhead(token) ? "" : WatchList.timeOf(Math.min(latestMinute, releases.embargoMinute())));
+        return new Scope(
+                token.grant().where(),
+                seesAhead(token) ? "" : WatchList.timeOf(Math.min(latestMinute, releases.embargoMinute())));
     }
 
     /** A label's token sees only that label's records, so those are its own. */

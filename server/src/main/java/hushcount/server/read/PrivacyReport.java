@@ -117,7 +117,8 @@ public final class PrivacyReport {
         SpentBudget spent = view.schedule().spent();
         Set<Integer> doubted = view.unrecordedDaysThrough(to).boxed().collect(Collectors.toSet());
         int[] mayHaveRun = IntStream.rangeClosed(first, to)
-                .filter(day -> day >= view.firstLiveDay() || spent.byDay().containsKey(day) || !view.hasUnbrokenHistory())
+                .filter(day ->
+                        day >= view.firstLiveDay() || spent.byDay().containsKey(day) || !view.hasUnbrokenHistory())
                 .toArray();
         List<String> unrecorded = IntStream.of(mayHaveRun)
                 .filter(day -> doubted.contains(day) || !spent.byDay().containsKey(day))

@@ -36,7 +36,8 @@ class ImportableDaysTest extends WithStagedNode {
     void aNodeThatIsCutOffStillAddsUpTheClustersOwnDays() throws Exception {
         node.controller.reachable = false;
         assertThat(node.get("/v1/counts?since=5h&" + MINUTE + HIT).status()).isEqualTo(200);
-        assertThat(node.get("/v1/series?from=2026-03-05&to=2026-03-05&per=1d&" + HIT).status())
+        assertThat(node.get("/v1/series?from=2026-03-05&to=2026-03-05&per=1d&" + HIT)
+                        .status())
                 .isEqualTo(200);
     }
 

@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 public class LaggingViews extends StagedViews {
     private final View fresh;
 
+    @SuppressWarnings("this-escape") // No listener is there yet.
     public LaggingViews(View old, View fresh) {
         this.fresh = fresh;
         show(old);

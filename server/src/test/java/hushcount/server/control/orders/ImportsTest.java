@@ -8,33 +8,33 @@ import hushcount.privacy.Calibration;
 import hushcount.privacy.DayPlan;
 import hushcount.privacy.DaySecret;
 import hushcount.privacy.Parameters;
+import hushcount.privacy.adaptive.Guarantee;
 import hushcount.server.admin.ImportOutlook;
 import hushcount.server.admin.Refusal;
 import hushcount.server.control.PaperCluster;
 import hushcount.server.control.release.Calendar;
+import hushcount.server.read.PrivacyReport;
 import hushcount.server.settings.Lateness;
 import hushcount.server.settings.Settings;
 import hushcount.server.view.Day;
 import hushcount.server.view.Incident;
+import hushcount.server.view.LaggingViews;
 import hushcount.server.view.Level;
 import hushcount.server.view.Publication;
 import hushcount.server.view.StagedImport;
 import hushcount.server.view.View;
 import hushcount.server.view.View.Unreadable;
-import hushcount.server.view.LaggingViews;
-import hushcount.server.read.PrivacyReport;
-import hushcount.privacy.adaptive.Guarantee;
-import java.util.Set;
-import java.util.HashSet;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -122,7 +122,8 @@ class ImportsTest {
                 int noon = Minutes.firstOf(day) + 720;
                 View old = views.get(random.nextInt(views.size()));
                 View fresh = cluster.state.view();
-                assertThat(new LaggingViews(old, fresh).releases().viewFor(noon).standing(noon) == Unreadable.IMPORTABLE)
+                assertThat(new LaggingViews(old, fresh).releases().viewFor(noon).standing(noon)
+                                == Unreadable.IMPORTABLE)
                         .isEqualTo(fresh.standing(noon) == Unreadable.IMPORTABLE);
                 assertThat(new PrivacyReport(new LaggingViews(old, fresh).releases()).ofDays(FIRST - 8, FIRST, 0))
                         .containsEntry("complete", true)
