@@ -15,6 +15,7 @@ import hushcount.server.control.plan.CeilingGuard;
 import hushcount.server.counter.CounterService;
 import hushcount.server.counter.copy.Backups;
 import hushcount.server.counter.file.DamageException;
+import hushcount.server.identity.Ceiling;
 import hushcount.server.identity.Genesis;
 import hushcount.server.identity.Token;
 import hushcount.server.peer.Peers;
@@ -183,12 +184,15 @@ public final class SealedBackups implements DayBackups {
         try {
             if (file.endsWith(CONTROLLER_SUFFIX)) {
                 ObjectNode content = openJson(upload, in, ObjectNode.class);
+                Optional<JsonNode> places = Optional.ofNullable(content.remove(BOOKMARKS));
+                ControllerBackup backup = Json.MAPPER.treeToValue(content, ControllerBackup.class);
+                requireUnderCeiling(backup);
                 // First, since the rest lets connectors in.
-                Optional.ofNullable(content.remove(BOOKMARKS)).ifPresent(bookmarks::restore);
+                places.ifPresent(bookmarks::restore);
                 JsonNode answer = await(controller.restore(new Protocol.ControllerRestoration(
                         upload.caller(),
                         upload.keepOwnToken(),
-                        Json.MAPPER.treeToValue(content, ControllerBackup.class))));
+                        backup)));
                 // This node must refuse a revoked token from its answer on.
                 await(controller.freshView());
                 return answer;
@@ -226,6 +230,15 @@ public final class SealedBackups implements DayBackups {
             throw new Refusal(400, file + " cannot be restored: " + e.getMessage() + ".");
         } catch (IOException e) {
             throw new Refusal(503, file + " was not restored: " + e.getMessage() + ".");
+        }
+    }
+
+    /** Whoever has a copy of the first folders can make a backup with any settings. */
+    private void requireUnderCeiling(ControllerBackup backup) {
+        Ceiling ceiling = genesis.ceiling();
+        if (ceiling != null && !ceiling.allowsDay(backup.settings().privacy())) {
+            throw new Refusal(
+                    409, "That backup's settings are above this cluster's ceiling, so this cluster has not made it.");
         }
     }
 

@@ -60,6 +60,11 @@ public record Ceiling(
                 : Optional.of(new Allowance(window.epsilon(), window.days(), delta));
     }
 
+    /** Whether one day may have that budget. Every release has checked this much, so stored settings can be held to it. */
+    public boolean allowsDay(Parameters day) {
+        return (epsilon == null || day.epsilon() <= epsilon) && (delta == null || day.delta() <= delta);
+    }
+
     /** Throws {@link IllegalArgumentException} for settings above it. */
     public void check(Settings settings) {
         check("epsilon", settings.privacy().epsilon(), epsilon);

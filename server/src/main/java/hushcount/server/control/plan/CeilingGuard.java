@@ -26,7 +26,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a day, live or imported, from getting a plan that would pass the ceiling over several days. Settings are accepted only if every
+ * Keeps a day, live or imported, from getting a plan that would pass the ceiling. Settings are accepted only if every
  * day can have them, so this acts only where the account has more than that: when a restore shows that two clusters have published one
  * day, and under settings that 6.0.0 accepted without counting the watch list.
  */
@@ -43,6 +43,7 @@ public final class CeilingGuard {
         }
     }
 
+    private final @Nullable Ceiling ceiling;
     private final Ceiling.@Nullable Window window;
     private final Optional<Allowance> allowance;
     /** Working one out calibrates a whole day. It gains at most one entry a day. */
@@ -52,6 +53,7 @@ public final class CeilingGuard {
     private @Nullable Question refused;
 
     public CeilingGuard(@Nullable Ceiling ceiling) {
+        this.ceiling = ceiling;
         window = ceiling == null ? null : ceiling.window();
         allowance = Optional.ofNullable(ceiling).flatMap(Ceiling::allowance);
     }
@@ -75,7 +77,7 @@ public final class CeilingGuard {
             tooCostlyToWatch = question;
             return admit(state, planner);
         }
-        if (!fitsWindowEndingOn(question.day(), state.view(), plan.get())) {
+        if (!fitsDay(plan.get()) || !fitsWindowEndingOn(question.day(), state.view(), plan.get())) {
             refused = question;
             return Optional.empty();
         }
@@ -91,20 +93,28 @@ public final class CeilingGuard {
         return plan.calibration().parameters().keys().getLast().fields().contains(WatchList.FIELD);
     }
 
+    private String name() {
+        return window == null ? "the daily ceiling" : "the ceiling of " + window;
+    }
+
+    private boolean fitsDay(DayPlan plan) {
+        return ceiling == null || ceiling.allowsDay(plan.calibration().parameters());
+    }
+
     private boolean takesOverItsShare(DayPlan plan) {
         return window != null && shareOf(plan.calibration().parameters()) > 1;
     }
 
     /** A past day lies in windows that later days have filled already, or that still need their shares. For any thread. */
     public void requireRoomForImport(View view, DayPlan plan) {
-        if (window != null
-                && (takesOverItsShare(plan)
-                        || !IntStream.range(plan.day(), plan.day() + window.days())
-                                .allMatch(last -> fitsWindowEndingOn(last, view, plan)))) {
+        if (!fitsDay(plan)
+                || takesOverItsShare(plan)
+                || !IntStream.range(plan.day(), plan.day() + (window == null ? 0 : window.days()))
+                        .allMatch(last -> fitsWindowEndingOn(last, view, plan))) {
             throw new Refusal(
                     409,
-                    "%s cannot be imported, since it would pass the ceiling of %s. Lower privacy.epsilon."
-                            .formatted(Minutes.formatDay(plan.day()), window));
+                    "%s cannot be imported, since it would pass %s. Lower privacy.epsilon."
+                            .formatted(Minutes.formatDay(plan.day()), name()));
         }
     }
 
@@ -116,7 +126,7 @@ public final class CeilingGuard {
     public Optional<String> problem(ControllerState state) {
         return withholds(state)
                 ? Optional.of(Minutes.formatDay(Calendar.firstUnfrozenDay(state))
-                        + " gets no plan, and so no events or releases, since it would pass the ceiling of " + window
+                        + " gets no plan, and so no events or releases, since it would pass " + name()
                         + "; lower privacy.epsilon, or abandon that day once it has begun")
                 : Optional.empty();
     }

@@ -88,6 +88,18 @@ class CeilingPlansTest {
     }
 
     @Test
+    void settingsAboveADailyCeilingGetNoPlanHoweverTheyCameIn() {
+        ControllerState state = new PaperCluster(3, 0, settings(20, "")).state;
+        CeilingGuard guard = new CeilingGuard(new Ceiling(2.0, null));
+        DayPlan plan = planOf(state, Calendar.firstUnfrozenDay(state), false);
+
+        assertThat(guard.admit(state, _ -> Optional.of(plan))).isEmpty();
+        assertThat(guard.problem(state).orElseThrow()).contains("the daily ceiling");
+        assertThatThrownBy(() -> guard.requireRoomForImport(state.view(), plan))
+                .hasMessageContaining("the daily ceiling");
+    }
+
+    @Test
     void aKeptTableIsRefusedUnderAnyCeiling() {
         Settings kept = SettingsToml.parse("""
                 [[rollups]]
