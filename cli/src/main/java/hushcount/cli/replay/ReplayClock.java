@@ -21,7 +21,7 @@ import java.util.concurrent.TimeUnit;
  * <p>An event that arrives early counts in its own minute, as if it came on time, so many minutes can be sent at one reading. Only
  * two things that bear on a verdict follow the clock: when yesterday's ids are forgotten, and when caps rise. No event is sent across
  * either. So the verdicts are those of a clock that stops at every minute, although other listeners' events decide where this one stops.
- * It stops for the plan of every day, with events or without, since a plan shows whether the day before it was skipped.
+ * It stops for the plan of every day, with events or without, since a plan that the clock has passed is hurried, which may show in it.
  */
 final class ReplayClock {
     static final Duration EARLINESS = Duration.ofMinutes(30);

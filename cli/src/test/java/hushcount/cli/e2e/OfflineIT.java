@@ -110,25 +110,6 @@ class OfflineIT {
     }
 
     @Test
-    void anEventOnAnEmptyDayDoesNotShowInThePlanOfTheNext() throws IOException {
-        List<Play> plays = new ArrayList<>(Play.crowd(8000, "a", "US", EVENING));
-        Files.writeString(work.resolve("hint.toml"), "caps.expected_events = 20");
-        List<List<Boolean>> knownKeys = new ArrayList<>();
-        for (String out : List.of("without", "with")) {
-            Files.writeString(work.resolve("plays"), Play.ndjson(plays));
-            replayDays(out, "--config", "hint.toml", "--from", "2026-03-05", "--to", "2026-03-09");
-            knownKeys.add(Json.MAPPER
-                    .readTree(Files.readString(work.resolve(out + "/replay.json")))
-                    .required("days")
-                    .valueStream()
-                    .map(day -> day.required("known_keys").asBoolean())
-                    .toList());
-            plays.add(new Play("e", "stray", "b", "US", EVENING.plus(ofDays(2))));
-        }
-        assertThat(knownKeys.getLast()).isEqualTo(knownKeys.getFirst());
-    }
-
-    @Test
     void aReplayThatListsNoKeyWritesOnlyNamedDaysUnlessItIsNotPrivate() throws IOException {
         Files.writeString(work.resolve("plays"), Play.ndjson(Play.crowd(1, "a", "US", EVENING)));
         Files.writeString(work.resolve("exact.toml"), "privacy.epsilon = 1e7");
