@@ -17,7 +17,9 @@ paths:
   /v1/events:
     post:
       summary: Send events and get a verdict for each (role ingest)
-      description: Up to 100,000 events and 16 MiB. The body may have Content-Encoding gzip.
+      description: >-
+        Up to 100,000 events and 16 MiB. The body may have Content-Encoding gzip. Verdicts come with the header Hushcount-Write-Offs,
+        whose text changes when an operator has given up acknowledged events. Sending those again counts none twice.
       parameters:
         - {name: refusals_ok, in: query, description: "Answer 200 in place of 207, for log shippers that would send again.", schema: {type: boolean, default: false}}
         - $ref: "#/components/parameters/csv"

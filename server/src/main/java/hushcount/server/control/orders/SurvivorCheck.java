@@ -1,5 +1,6 @@
 package hushcount.server.control.orders;
 
+import hushcount.server.control.state.ControllerMachine;
 import hushcount.env.Environment;
 import hushcount.formats.Json;
 import hushcount.server.admin.Refusal;
@@ -36,7 +37,10 @@ public final class SurvivorCheck {
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
     private static final int NODES_ASKED_FOR_RELEASE = 8;
 
-    record Question(int shard, int nextMinute) {}
+    /** What {@link PeerMethod#TESTIFY} asks. The controller's log counts as a shard, of which nothing is published. */
+    public record Question(int shard, int nextMinute) {
+        public static final Question ABOUT_THE_CONTROLLER = new Question(Math.toIntExact(ControllerMachine.GROUP), 0);
+    }
 
     /**
      * @param end of the node's copy of the ledger, also if that is stopped
@@ -44,7 +48,7 @@ public final class SurvivorCheck {
      * @param published the shard's cursor at the newest release, or no cursor if that has none of the shard; null if the
      *     node cannot say
      */
-    record CopyReport(
+    public record CopyReport(
             String node,
             LogEnd end,
             boolean whollyApplied,

@@ -1,5 +1,8 @@
 package hushcount.server.backup.continuous;
 
+import hushcount.server.control.release.CutOffEnds;
+import java.util.Collections;
+import hushcount.server.view.Publication;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -100,6 +103,24 @@ class StoreCareTest {
         second.backUp();
         assertThat(bucket.namesWith(StoredFile.LOGS)).isEmpty();
         assertThat(bucket.namesWith(StoredFile.ARCHIVES)).hasSize(StoringCluster.SHARDS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aDayWhoseEndWasCutOffStaysOnTheNodesUntilThatIsGivenUp(boolean offloadedByRelease6) throws IOException {
+        first.apply(30, true);
+        first.abandon(DAY);
+        Publication end = new Publication(PaperCluster.FIRST_MINUTE + 1, Collections.nCopies(StoringCluster.SHARDS, 7L));
+        Day cutBack = first.day(DAY).withCutOff(end).withOffloaded(offloadedByRelease6);
+        first.paper.commit(first.paper.state.with(first.view().schedule().with(cutBack)));
+        first.publishThrough(Minutes.firstOf(DAY + 2));
+        first.backUp();
+        assertThat(first.day(DAY).offloaded()).isFalse();
+        assertThat(first.view().schedule().cutOffEnds()).containsExactly(end);
+
+        first.paper.commit(CutOffEnds.giveUp(first.paper.state));
+        first.backUp();
+        assertThat(first.day(DAY).offloaded()).isTrue();
     }
 
     @Test

@@ -1,5 +1,8 @@
 package hushcount.server.control.orders;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import hushcount.server.admin.NodeRelease;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.env.Clock;
@@ -138,10 +141,22 @@ class FencingTest {
     }
 
     @Test
-    void nothingIsSentThatRelease5CannotRead() {
+    void aNodeOfRelease5HoldsTheOrderUpAndIsSentNothing() {
         cluster.state = cluster.state.withNext(cluster.state.topology().roster().with(Level.at(5)));
-        assertThat(rule(declareLost).outcome().status()).isEqualTo(200);
+        cluster.releases.put(members.getFirst(), new NodeRelease("5.0.0", 5, 5));
+        cluster.waitOutARestart();
+        Ruling ruling = rule(declareLost);
+        assertThat(ruling.outcome().status()).isEqualTo(409);
+        assertThat(ruling.next()).isSameAs(cluster.state);
         assertThat(fenced).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {5, 6})
+    void theFenceStandsBeforeAnUpgradeIsFinalized(int level) {
+        cluster.state = cluster.state.withNext(cluster.state.topology().roster().with(Level.at(level)));
+        assertThat(rule(declareLost).outcome().status()).isEqualTo(200);
+        assertThat(fenced).containsOnlyKeys(members);
     }
 
     @Test
