@@ -175,10 +175,7 @@ final class Dispatcher {
         if (routes.shards() != shards) {
             RouteTable earlier = shards.route();
             shards = routes.shards();
-            if (shards.route().showsWriteOffSince(earlier)) {
-                // Their events are no longer in memory, so only the caller can send them again.
-                unfinished.forEach(submission -> submission.verdicts.withdrawAcknowledgements());
-            }
+            receipts.withdrawIfWrittenOff(unfinished, earlier, shards.route());
             lanes.follow(shards);
             pacer.setNodes(doors.follow(shards.route()));
         }

@@ -1,5 +1,7 @@
 package hushcount.client;
 
+import hushcount.wire.RouteTable;
+import java.util.Collection;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.LongSupplier;
@@ -24,12 +26,26 @@ final class Receipts {
     }
 
     void add(Submission judged) {
-        long now = clockMillis.getAsLong();
-        if (now - judged.sentMillis < LONG_WAIT_MILLIS) {
-            judged.result.complete(judged.verdicts);
+        if (hasWaitedLong(judged)) {
+            kept.add(new Kept(judged, clockMillis.getAsLong()));
         } else {
-            kept.add(new Kept(judged, now));
+            judged.result.complete(judged.verdicts);
         }
+    }
+
+    /** Acknowledged events are no longer in memory, so only the caller can send them again. */
+    void withdrawIfWrittenOff(Collection<Submission> open, RouteTable earlier, RouteTable later) {
+        boolean madeAnew = later.version() < earlier.version();
+        if (madeAnew || later.showsWriteOffSince(earlier)) {
+            // No cluster is made anew within seconds, so a young submission has all its verdicts from the new one.
+            open.stream()
+                    .filter(submission -> !madeAnew || hasWaitedLong(submission))
+                    .forEach(submission -> submission.verdicts.withdrawAcknowledgements());
+        }
+    }
+
+    private boolean hasWaitedLong(Submission submission) {
+        return clockMillis.getAsLong() - submission.sentMillis >= LONG_WAIT_MILLIS;
     }
 
     /** The dispatcher must have followed the newest route. */

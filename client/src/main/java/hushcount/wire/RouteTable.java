@@ -98,13 +98,12 @@ public record RouteTable(
 
     /**
      * Whether acknowledged events may have been dropped since an earlier table was current. A shard's id goes only when a day is
-     * abandoned, since a split keeps it, and the version falls only when the cluster is made anew.
+     * abandoned, since a split keeps it.
      */
     public boolean showsWriteOffSince(RouteTable earlier) {
         Set<Integer> ids = new HashSet<>();
         shards.forEach(shard -> ids.add(shard.id));
-        return version < earlier.version
-                || (lastRescue != 0 && lastRescue >= earlier.version)
+        return (lastRescue != 0 && lastRescue >= earlier.version)
                 || !earlier.shards.stream().allMatch(shard -> ids.contains(shard.id));
     }
 
