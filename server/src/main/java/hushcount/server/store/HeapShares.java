@@ -30,6 +30,11 @@ public record HeapShares(long heap) {
         return heap / 32;
     }
 
+    /** The rows of events that are ahead of the clock, which wait for their minute. Beyond it further such events get {@code retry}. */
+    public long rowsAhead() {
+        return heap / 8;
+    }
+
     /** Applied entries that wait for the judging threads. Beyond it followers let their slots go, and so need not replay. */
     public long entriesToReplay() {
         return heap / 20;

@@ -1,5 +1,8 @@
 package hushcount.server.ledger;
 
+import hushcount.server.store.HeapShares;
+import hushcount.env.Environment;
+import java.lang.reflect.Proxy;
 import static hushcount.server.ledger.BareLedgers.until;
 import static hushcount.server.ledger.Fixtures.DAY;
 import static hushcount.server.ledger.Fixtures.NOON;
@@ -121,6 +124,35 @@ class LedgerServiceTest {
         try (Pages.Lease day = pages.lease()) {
             assertThatCode(() -> IntStream.range(0, memoryBytes / Pages.BYTES).forEach(_ -> day.resident()))
                     .doesNotThrowAnyException();
+        }
+    }
+
+    @Test
+    void eventsOfLaterMinutesWaitOnceTheirRowsFillTheirShareOfTheHeap() throws IOException {
+        long heap = 1 << 20;
+        Environment small = (Environment) Proxy.newProxyInstance(
+                Environment.class.getClassLoader(),
+                new Class<?>[] {Environment.class},
+                (_, method, arguments) ->
+                        method.getName().equals("maxHeapBytes") ? heap : method.invoke(Environment.SYSTEM, arguments));
+        try (BareLedgers ledgers = new BareLedgers(root, List.of())) {
+            ledgers.place(new LedgerShard(1, HashRange.ALL, Placement.on(List.of("a")), 0, 0, null));
+            ledgers.start("a", ledgers, small, ledgers.clock);
+            String padding = "x".repeat(100);
+            long counted = 0;
+            for (int first = 0; first < 3000; first += 100) {
+                Event[] ahead = IntStream.range(first, first + 100)
+                        .mapToObj(each -> new Event(each, each, T0 + 120_000, padding + each))
+                        .toArray(Event[]::new);
+                counted += ledgers.send(1, ahead).count(Verdict.COUNTED);
+            }
+            assertThat(counted * padding.length()).isBetween(1L, new HeapShares(heap).rowsAhead());
+            assertThat(ledgers.send(1, new Event(-1, -1, T0, "now")).verdict(0)).isEqualTo(Verdict.COUNTED);
+
+            Event waiting = new Event(2999, 2999, T0 + 120_000, padding + 2999);
+            assertThat(ledgers.send(1, waiting).verdict(0)).isEqualTo(Verdict.RETRY);
+            ledgers.setClock(NOON + 2);
+            until(() -> ledgers.send(1, waiting).verdict(0).acknowledged());
         }
     }
 

@@ -83,7 +83,7 @@ class LogSegmentTest {
     void aLongSegmentIsReadWithoutBeingHeldWhole(@TempDir Path other) throws IOException {
         Random random = new Random(1);
         List<Integer> lengths = new ArrayList<>();
-        try (LogWriter writer = new LogFiles(other, new IntactMark(other)).writer(64 << 20)) {
+        LogWriter writer = new LogFiles(other, new IntactMark(other)).writer(64 << 20);
             for (int index = 0; index < 300; index++) {
                 lengths.add(1 + random.nextInt(1 << random.nextInt(21)));
                 var data = StateMachineLogEntryProto.newBuilder()
@@ -92,9 +92,9 @@ class LogSegmentTest {
                 var _ = writer.write(entry.setStateMachineLogEntry(data).build());
             }
             writer.sync();
-        }
+        writer.close();
         ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
-        LogSegment segment = LogSegment.open(other, 0);
+        LogSegment segment = new LogFiles(other, new IntactMark(other)).segments().getFirst();
         List<Integer> found = new ArrayList<>();
         LogSegment.Visitor measure = (entry, _, _) ->
                 found.add(entry.getStateMachineLogEntry().getLogData().size());
