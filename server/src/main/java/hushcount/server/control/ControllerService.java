@@ -1,5 +1,7 @@
 package hushcount.server.control;
 
+import hushcount.server.control.reports.CounterRoom;
+import hushcount.server.view.RowAllowance;
 import hushcount.env.Environment;
 import hushcount.env.Urgency;
 import hushcount.formats.Json;
@@ -108,6 +110,7 @@ public final class ControllerService implements AutoCloseable {
     /** The last term in which this node led, and had asked the witnesses. */
     private volatile long tenureTerm;
 
+    private volatile RowAllowance rowAllowance = RowAllowance.UNKNOWN;
     private long followedRoster;
     private final StuckWarnings warnings = new StuckWarnings();
 
@@ -223,7 +226,7 @@ public final class ControllerService implements AutoCloseable {
             }
             worker.wake();
             return CompletableFuture.completedFuture(
-                    new ByteWriter().writeLong(leader.status().term()).toByteArray());
+                    rowAllowance.writeTo(new ByteWriter().writeLong(leader.status().term())).toByteArray());
         });
     }
 
@@ -447,6 +450,7 @@ public final class ControllerService implements AutoCloseable {
             }
         }
         leadership = null;
+        rowAllowance = RowAllowance.UNKNOWN;
         heartbeats.takeAll();
         for (Question question = questions.poll(); question != null; question = questions.poll()) {
             question.answer().completeExceptionally(notLeading());
@@ -508,6 +512,10 @@ public final class ControllerService implements AutoCloseable {
         List<Heartbeat> heard = heartbeats.takeAll();
         offers.note(heard);
         current.step(heard);
+        ControllerState state = machine.state();
+        if (state != null && !heard.isEmpty()) {
+            rowAllowance = CounterRoom.allowance(state.topology(), nodeReports);
+        }
         Question question = questions.poll();
         if (question != null) {
             try {

@@ -1,5 +1,7 @@
 package hushcount.server.ledger;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import hushcount.server.view.RowAllowance;
 import hushcount.server.store.HeapShares;
 import hushcount.env.Environment;
 import java.lang.reflect.Proxy;
@@ -117,13 +119,31 @@ class LedgerServiceTest {
     }
 
     @Test
-    @KnownBug(ids = "H304", shownBy = "keys fill the memory")
-    void keysThatWereAcknowledgedWhileNothingWasCountedStillFindRoom() throws IOException {
-        int memoryBytes = 24 << 20;
-        Pages pages = new Pages(root.resolve("pages"), memoryBytes);
-        try (Pages.Lease day = pages.lease()) {
-            assertThatCode(() -> IntStream.range(0, memoryBytes / Pages.BYTES).forEach(_ -> day.resident()))
-                    .doesNotThrowAnyException();
+    void noMoreKeysAreAcknowledgedThanAbsentCountersHaveRoomForAndMinutesStillClose() throws IOException {
+        try (BareLedgers ledgers = new BareLedgers(root, List.of("a"))) {
+            assertThat(ledgers.send(1, new Event(1, 1, T0, "x")).verdict(0)).isEqualTo(Verdict.COUNTED);
+            ledgers.setRowAllowance(new RowAllowance(0));
+            Event refused = new Event(2, 2, T0, "y");
+            assertThat(ledgers.offer("a", 1, refused)).isInstanceOf(Ingest.Busy.class);
+            ledgers.setClock(NOON + 1);
+            assertThat(Fixtures.sums(minuteAfter(ledgers.on("a"), START).slices()))
+                    .isEqualTo(Map.of("x/US", 1L));
+
+            ledgers.setRowAllowance(new RowAllowance(1000));
+            assertThat(ledgers.send(1, refused).verdict(0)).isEqualTo(Verdict.COUNTED);
+            AtomicInteger ids = new AtomicInteger(2);
+            until(() -> {
+                Event[] newKeys = IntStream.generate(ids::incrementAndGet)
+                        .limit(2000)
+                        .mapToObj(id -> new Event(id, id, T0, "x".repeat(100) + id))
+                        .toArray(Event[]::new);
+                var _ = ledgers.offerAsAsked("a", 1, newKeys);
+                return ledgers.on("a").backlogs().stream().anyMatch(line -> line.contains("counters that are away"));
+            });
+            assertThat(ledgers.offer("a", 1, refused)).isInstanceOf(Ingest.Busy.class);
+
+            ledgers.setRowAllowance(RowAllowance.UNLIMITED);
+            assertThat(ledgers.send(1, refused).verdict(0)).isEqualTo(Verdict.DUPLICATE);
         }
     }
 

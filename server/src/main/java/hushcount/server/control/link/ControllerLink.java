@@ -1,5 +1,6 @@
 package hushcount.server.control.link;
 
+import hushcount.server.view.RowAllowance;
 import hushcount.env.Clock;
 import hushcount.env.Environment;
 import hushcount.env.Urgency;
@@ -132,6 +133,12 @@ public final class ControllerLink implements ClusterView, ControllerClient, Auto
     @Override
     public long fencedVersion() {
         return fencedVersion.get();
+    }
+
+    @Override
+    public RowAllowance rowAllowance() {
+        Reporter reporting = reporter;
+        return reporting == null ? RowAllowance.UNLIMITED : reporting.rowAllowance();
     }
 
     @Override

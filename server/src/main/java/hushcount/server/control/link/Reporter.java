@@ -1,5 +1,7 @@
 package hushcount.server.control.link;
 
+import hushcount.wire.ByteReader;
+import hushcount.server.view.RowAllowance;
 import hushcount.env.Environment;
 import hushcount.env.Urgency;
 import hushcount.formats.Json;
@@ -41,6 +43,7 @@ final class Reporter implements AutoCloseable {
     private final AtomicBoolean urgent = new AtomicBoolean(true);
     private final long run;
     private long serial;
+    private volatile RowAllowance rowAllowance = RowAllowance.UNLIMITED;
 
     Reporter(Environment env, RosterKeeper rosters, HeadCaller heads, LeaderCaller leader, Sources sources) {
         this.env = env;
@@ -54,6 +57,10 @@ final class Reporter implements AutoCloseable {
 
     void start() {
         worker.start();
+    }
+
+    RowAllowance rowAllowance() {
+        return rowAllowance;
     }
 
     void reportSoon() {
@@ -75,14 +82,15 @@ final class Reporter implements AutoCloseable {
         boolean fenced = seen != null && version <= sources.fencedVersion().getAsLong();
         byte[] heartbeat =
                 Json.write(new Heartbeat(report, sources.witness().minute(), version, run, ++serial, fenced));
-        CompletableFuture<?> sent = heads.inUse()
+        CompletableFuture<RowAllowance> sent = heads.inUse()
                 ? heads.call(
                         PeerMethod.CELL_REPORT,
                         ReportForwarder.request(report.node(), hurried, heartbeat),
                         rosters.heartbeat(),
-                        HEDGE)
-                : leader.report(List.of(heartbeat));
+                        HEDGE).thenApply(answer -> RowAllowance.readFrom(new ByteReader(answer)))
+                : leader.report(List.of(heartbeat)).thenApply(LeaderCaller.Heard::allowance);
         if (LeaderCaller.succeeds(sent)) {
+            rowAllowance = sent.join().or(rowAllowance);
             env.sleep(BETWEEN_REPORTS);
             return rosters.heartbeat();
         }
