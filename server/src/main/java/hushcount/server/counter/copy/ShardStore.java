@@ -1,5 +1,6 @@
 package hushcount.server.counter.copy;
 
+import hushcount.server.store.DiskGuard;
 import hushcount.env.Clock;
 import hushcount.formats.Minutes;
 import hushcount.privacy.DayPlan;
@@ -64,6 +65,7 @@ public final class ShardStore implements AutoCloseable {
     private final Semaphore restoring;
     private final UnusedLogs unusedLogs;
     private final Pages pages;
+    private final DiskGuard disk;
     final Journal journal;
     private final OpenArchives openArchives;
     private final NavigableMap<Integer, LiveDay> live = new ConcurrentSkipListMap<>();
@@ -89,6 +91,7 @@ public final class ShardStore implements AutoCloseable {
             Path root,
             KeyHasher hasher,
             Pages pages,
+            DiskGuard disk,
             Journal journal,
             OpenArchives openArchives,
             Semaphore restoring,
@@ -101,6 +104,7 @@ public final class ShardStore implements AutoCloseable {
         this.directory = new ShardDirectory(root);
         this.hasher = hasher;
         this.pages = pages;
+        this.disk = disk;
         this.journal = journal;
         this.openArchives = openArchives;
         directory.deleteScratch();
@@ -426,7 +430,7 @@ public final class ShardStore implements AutoCloseable {
                 clock,
                 journal,
                 new DayTally(identity, plan, hasher, pages, firstMinute, position),
-                new DayLog(directory.log(day)));
+                new DayLog(directory.log(day), disk));
         live.put(day, begun);
         return begun;
     }
@@ -438,14 +442,14 @@ public final class ShardStore implements AutoCloseable {
      */
     synchronized Optional<Commit> load(View view, int day) throws IOException {
         requireOpen();
-        DayLog log = new DayLog(directory.log(day));
+        DayLog log = new DayLog(directory.log(day), disk);
         LiveDay loaded = null;
         try {
             recoverIfPresent(log);
             DayContents contents = log.contents();
             if (contents != null && unusedLogs.spareUnreadEnd(requireOwn(contents, day), view)) {
                 log.close();
-                log = new DayLog(directory.log(day));
+                log = new DayLog(directory.log(day), disk);
                 log.recover();
                 contents = log.contents();
             }

@@ -1,5 +1,8 @@
 package hushcount.server.counter.serve;
 
+import java.util.concurrent.atomic.AtomicLong;
+import hushcount.server.store.DiskGuard;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.server.counter.file.DayContents;
@@ -58,6 +61,23 @@ class DeferredMergeTest {
     @Test
     void theNextCheckpointMakesUpForAMergeThatNeverCame() throws IOException {
         assertThat(ShardDays.save(tally, log, LAST + 1).sections(Kind.RUN)).hasSize(2);
+    }
+
+    @Test
+    void neitherAMergeNorACheckpointTakesTheRoomThatIsKeptForTheLogs() throws IOException {
+        long floor = 1 << 20;
+        AtomicLong freeBytes = new AtomicLong(floor + 1000);
+        long size = Files.size(root.resolve("log"));
+        try (DayLog guarded = new DayLog(root.resolve("log"), new DiskGuard(freeBytes::get, 32 * floor))) {
+            guarded.recover();
+            assertThatIOException().isThrownBy(guarded::mergeRuns).matches(DiskGuard::ranOutOfRoom);
+            assertThatIOException().isThrownBy(() -> ShardDays.save(tally, guarded, LAST + 1));
+            assertThat(root.resolve("log")).hasSize(size);
+
+            freeBytes.addAndGet(size);
+            assertThat(ShardDays.save(tally, guarded, LAST + 1).sections(Kind.RUN))
+                    .hasSize(2);
+        }
     }
 
     @Test
