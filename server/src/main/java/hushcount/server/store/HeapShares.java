@@ -35,6 +35,21 @@ public record HeapShares(long heap) {
         return heap / 8;
     }
 
+    /** Rows that are on their way to the counters, or wait to be counted. The more ledgers there are, the shorter each answer is. */
+    public long uncountedRows() {
+        return heap / 8;
+    }
+
+    /** The same for the rows that a relay fetches for its cell. */
+    public long relayedRows() {
+        return heap / 16;
+    }
+
+    /** What a relay keeps of those for the nodes that ask later. */
+    public long cachedRows() {
+        return Math.min(heap / 32, 32 << 20);
+    }
+
     /** Applied entries that wait for the judging threads. Beyond it followers let their slots go, and so need not replay. */
     public long entriesToReplay() {
         return heap / 20;

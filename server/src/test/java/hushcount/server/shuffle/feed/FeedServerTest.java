@@ -1,5 +1,7 @@
 package hushcount.server.shuffle.feed;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static hushcount.server.ledger.Fixtures.GENESIS;
 import static hushcount.server.ledger.Fixtures.NOON;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -94,6 +96,27 @@ class FeedServerTest implements Peers {
 
     @Test
     void aPatientAskGetsOnlyTheStartOfABacklog() throws Exception {
+        Cursor from = pileUpTenChunks();
+        assertThat(chunksDelivered(new Ask(self(), from, new int[] {0, 1, 2, 3}, false)))
+                .isEqualTo(10);
+        assertThat(chunksDelivered(new Ask(self(), from, new int[] {0, 1, 2, 3}, true)))
+                .isEqualTo(3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {100, 400, 1000})
+    void theAnswersOfAllLedgersTogetherFitTheReceiversHeap(int ledgers) throws Exception {
+        long heapBytes = 32 << 20;
+        Ask ask = new Ask(self(), pileUpTenChunks(), new int[] {0, 1, 2, 3}, false);
+        Credit credit = new Credit("n2", 0, 0, Credit.streamBytesWithin(heapBytes, ledgers), List.of(ask));
+        Delivery delivery = server.grant(Credit.decode(credit.encode())).get(20, TimeUnit.SECONDS);
+
+        long chunks = ((Rows) delivery.items().getFirst().reply()).next().seq() - ask.from().seq();
+        long beforeTheLastChunk = delivery.rowBytes() / chunks * (chunks - 1);
+        assertThat(ledgers * beforeTheLastChunk).isLessThanOrEqualTo(heapBytes);
+    }
+
+    private Cursor pileUpTenChunks() throws IOException {
         Cursor from = Objects.requireNonNull(other.end());
         Random random = new Random(1);
         byte[] key = new byte[100];
@@ -106,11 +129,7 @@ class FeedServerTest implements Peers {
             other.append(rows.cut(Objects.requireNonNull(other.end()), 64, from.sealedMinute(), 0)
                     .getFirst());
         }
-
-        assertThat(chunksDelivered(new Ask(self(), from, new int[] {0, 1, 2, 3}, false)))
-                .isEqualTo(10);
-        assertThat(chunksDelivered(new Ask(self(), from, new int[] {0, 1, 2, 3}, true)))
-                .isEqualTo(3);
+        return from;
     }
 
     @Override
@@ -129,11 +148,11 @@ class FeedServerTest implements Peers {
     /** Each cursor has a receiver of its own. */
     private CompletableFuture<Delivery> ask(Cursor from) {
         return server.grant(
-                new Credit(from.toString(), 60_000, 0, List.of(new Ask(self(), from, new int[] {0}, false))));
+                new Credit(from.toString(), 60_000, 0, Delivery.STREAM_BYTES, List.of(new Ask(self(), from, new int[] {0}, false))));
     }
 
     private long chunksDelivered(Ask ask) throws Exception {
-        Delivery delivery = server.grant(new Credit("n2", 0, 0, List.of(ask))).get(20, TimeUnit.SECONDS);
+        Delivery delivery = server.grant(new Credit("n2", 0, 0, Delivery.STREAM_BYTES, List.of(ask))).get(20, TimeUnit.SECONDS);
         return ((Rows) delivery.items().getFirst().reply()).next().seq()
                 - ask.from().seq();
     }
