@@ -1,5 +1,6 @@
 package hushcount.server.ledger;
 
+import hushcount.server.store.HeapShares;
 import hushcount.env.Environment;
 import hushcount.server.identity.Genesis;
 import hushcount.server.ledger.legacy.ErasureNote;
@@ -30,7 +31,7 @@ final class Upgrade {
         scratch = new Scratch(LedgerReplicas.scratchIn(directory).resolve("ids"), disk);
         this.capacity = capacity;
         loads = new LoadGuard(env, capacity::memory, capacity::survivableBytes);
-        mostUndoBytes = Math.min(env.maxHeapBytes() / 16, 512 << 20);
+        mostUndoBytes = new HeapShares(env.maxHeapBytes()).olderLedgersUndo();
     }
 
     ErasureNote noteOf(int shard) {

@@ -1,5 +1,6 @@
 package hushcount.server.counter.journal;
 
+import hushcount.server.store.HeapShares;
 import hushcount.env.Environment;
 import hushcount.env.Urgency;
 import hushcount.formats.Minutes;
@@ -31,8 +32,6 @@ public final class Journal implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Journal.class);
     private static final Duration BETWEEN_WRITES = Duration.ofMillis(250);
 
-    /** Entries that wait for the disk may take this part of the heap. */
-    private static final int HEAP_DIVISOR = 32;
 
     private final Path folder;
     private final int leastBytes;
@@ -49,7 +48,7 @@ public final class Journal implements AutoCloseable {
     public Journal(Environment env, Path folder, int leastBytes) {
         this.folder = folder;
         this.leastBytes = leastBytes;
-        mostWaitingBytes = env.maxHeapBytes() / HEAP_DIVISOR;
+        mostWaitingBytes = new HeapShares(env.maxHeapBytes()).unwrittenJournal();
         writer = new Worker(env, "counter-journal", Urgency.VERDICT, this::writeWaiting);
         writer.start();
     }

@@ -1,5 +1,6 @@
 package hushcount.server.counter.serve;
 
+import hushcount.server.store.HeapShares;
 import hushcount.env.Environment;
 import hushcount.env.Urgency;
 import hushcount.formats.Minutes;
@@ -65,7 +66,7 @@ public final class ReadServer implements AutoCloseable {
             RemoteDays remoteDays) {
         this.remoteDays = remoteDays;
         this.env = env;
-        releases = new ShardReleases(env.maxHeapBytes() / 8, hasher);
+        releases = new ShardReleases(new HeapShares(env.maxHeapBytes()).cachedReleases(), hasher);
         int threads = Math.clamp(env.processors() / 2, 1, 8);
         smallThreads = env.pool("counter-read", Urgency.RELEASE, threads);
         largeThreads = env.pool("counter-bulk-read", Urgency.VERDICT, threads);
