@@ -1,8 +1,8 @@
 package hushcount.client;
 
 import hushcount.wire.RouteTable;
-import java.util.Collection;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.Queue;
 import java.util.function.LongSupplier;
 

@@ -19,7 +19,12 @@ import java.util.Set;
  *     node's release does not tell
  */
 public record RouteTable(
-        long version, IdHasher hasher, List<String> fields, List<Shard> shards, List<List<Node>> cells, long lastRescue) {
+        long version,
+        IdHasher hasher,
+        List<String> fields,
+        List<Shard> shards,
+        List<List<Node>> cells,
+        long lastRescue) {
     /** Where a node serves {@link #encode} over HTTP, to the ingest role. */
     public static final String HTTP_PATH = "/v1/ingest/route";
 

@@ -70,7 +70,8 @@ final class FakeLedgers {
     }
 
     synchronized void needFields(String... fields) {
-        route = new RouteTable(route.version(), HASHER, List.of(fields), route.shards(), route.cells(), route.lastRescue());
+        route = new RouteTable(
+                route.version(), HASHER, List.of(fields), route.shards(), route.cells(), route.lastRescue());
     }
 
     synchronized void split(int position) {

@@ -1,6 +1,5 @@
 package hushcount.server.http;
 
-import hushcount.wire.Verdicts;
 import hushcount.client.EventBuffer;
 import hushcount.formats.Json;
 import hushcount.formats.input.EventLayout;
@@ -13,6 +12,7 @@ import hushcount.server.ingest.IngestService;
 import hushcount.server.ingest.PlannedFields;
 import hushcount.wire.Greeting;
 import hushcount.wire.RouteTable;
+import hushcount.wire.Verdicts;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

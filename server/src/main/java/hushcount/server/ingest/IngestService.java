@@ -254,7 +254,8 @@ public final class IngestService implements AutoCloseable {
             CompletableFuture<Verdicts> sent = engine().send(buffer);
             heldUntil.accept(sent);
             Verdicts verdicts = awaitVerdicts(sent, buffer.size(), patience);
-            // Sound shards answer at once, and their events may be given up while the request still waits for a lost one.
+            // Sound shards answer at once, and their events may be given up while the request still waits for a lost
+            // one.
             if (!writeOffs().equals(writeOffs)) {
                 verdicts.withdrawAcknowledgements();
             }

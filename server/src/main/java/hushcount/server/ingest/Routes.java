@@ -1,6 +1,5 @@
 package hushcount.server.ingest;
 
-import java.util.HashMap;
 import hushcount.server.identity.Genesis;
 import hushcount.server.identity.NodeAddress;
 import hushcount.server.view.Cells;
@@ -10,6 +9,7 @@ import hushcount.server.view.Progress;
 import hushcount.server.view.View;
 import hushcount.wire.IdHasher;
 import hushcount.wire.RouteTable;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -43,7 +43,8 @@ final class Routes {
     }
 
     synchronized byte[] encoded(int newestFormat) {
-        return encoded.computeIfAbsent(newestFormat, format -> table.forFormat(format).encode());
+        return encoded.computeIfAbsent(
+                newestFormat, format -> table.forFormat(format).encode());
     }
 
     /** For events that came over HTTP. This node's cell needs no door, and the others' begin with its own relays. */

@@ -1,16 +1,16 @@
 package hushcount.server.control.orders;
 
-import hushcount.server.view.Level;
-import hushcount.server.identity.NodeAddress;
 import hushcount.formats.Json;
 import hushcount.server.admin.Refusal;
 import hushcount.server.control.reports.Heartbeat;
 import hushcount.server.control.reports.NodeReports;
 import hushcount.server.control.state.ControllerState;
+import hushcount.server.identity.NodeAddress;
 import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
 import hushcount.server.view.Cells;
 import hushcount.server.view.LedgerShard;
+import hushcount.server.view.Level;
 import hushcount.server.view.Progress;
 import hushcount.server.view.Roster;
 import java.time.Duration;

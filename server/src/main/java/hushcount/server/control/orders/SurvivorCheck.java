@@ -1,10 +1,10 @@
 package hushcount.server.control.orders;
 
-import hushcount.server.control.state.ControllerMachine;
 import hushcount.env.Environment;
 import hushcount.formats.Json;
 import hushcount.server.admin.Refusal;
 import hushcount.server.control.reports.NodeReports;
+import hushcount.server.control.state.ControllerMachine;
 import hushcount.server.control.state.ControllerState;
 import hushcount.server.counter.CounterService;
 import hushcount.server.identity.NodeAddress;
@@ -43,6 +43,8 @@ public final class SurvivorCheck {
     }
 
     /**
+     * The answer.
+     *
      * @param end of the node's copy of the ledger, also if that is stopped
      * @param whollyApplied whether that copy runs, and has applied its whole log
      * @param published the shard's cursor at the newest release, or no cursor if that has none of the shard; null if the

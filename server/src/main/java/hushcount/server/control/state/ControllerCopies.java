@@ -1,9 +1,9 @@
 package hushcount.server.control.state;
 
-import hushcount.server.raft.log.ReplicaFiles;
-import hushcount.server.raft.link.GroupLink;
-import hushcount.server.raft.LogEnd;
 import hushcount.server.identity.NodeDirectory;
+import hushcount.server.raft.LogEnd;
+import hushcount.server.raft.link.GroupLink;
+import hushcount.server.raft.log.ReplicaFiles;
 import hushcount.server.raft.log.StoredReplica;
 import hushcount.server.store.Directories;
 import hushcount.server.view.View;

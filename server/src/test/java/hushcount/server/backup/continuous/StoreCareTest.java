@@ -1,8 +1,5 @@
 package hushcount.server.backup.continuous;
 
-import hushcount.server.control.release.CutOffEnds;
-import java.util.Collections;
-import hushcount.server.view.Publication;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -13,11 +10,14 @@ import hushcount.formats.Minutes;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.admin.DayBackups;
 import hushcount.server.control.PaperCluster;
+import hushcount.server.control.release.CutOffEnds;
 import hushcount.server.control.release.ExpiryGuard;
 import hushcount.server.identity.Genesis;
 import hushcount.server.settings.StoreAddress;
 import hushcount.server.view.Day;
+import hushcount.server.view.Publication;
 import java.io.IOException;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -110,7 +110,8 @@ class StoreCareTest {
     void aDayWhoseEndWasCutOffStaysOnTheNodesUntilThatIsGivenUp(boolean offloadedByRelease6) throws IOException {
         first.apply(30, true);
         first.abandon(DAY);
-        Publication end = new Publication(PaperCluster.FIRST_MINUTE + 1, Collections.nCopies(StoringCluster.SHARDS, 7L));
+        Publication end =
+                new Publication(PaperCluster.FIRST_MINUTE + 1, Collections.nCopies(StoringCluster.SHARDS, 7L));
         Day cutBack = first.day(DAY).withCutOff(end).withOffloaded(offloadedByRelease6);
         first.paper.commit(first.paper.state.with(first.view().schedule().with(cutBack)));
         first.publishThrough(Minutes.firstOf(DAY + 2));

@@ -1,13 +1,11 @@
 package hushcount.server.control.orders;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import hushcount.server.admin.NodeRelease;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.env.Clock;
 import hushcount.formats.Json;
 import hushcount.server.admin.AdminRequest;
+import hushcount.server.admin.NodeRelease;
 import hushcount.server.control.PaperCluster;
 import hushcount.server.control.reports.Heartbeat;
 import hushcount.server.control.state.ControllerState;
@@ -26,6 +24,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two copies of a shard report trouble, and their nodes run. */
 class FencingTest {
