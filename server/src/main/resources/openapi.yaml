@@ -42,8 +42,8 @@ paths:
       summary: The cluster's id (role ingest)
       responses:
         "200":
-          description: For producers that keep a position for each cluster, as the Kafka connector does.
-          content: {application/json: {schema: {type: object, required: [cluster], properties: {cluster: {type: string}}}}}
+          description: For producers that keep a position for each cluster, as the Kafka connector does. The run tells a cluster from one that was restored from its backup.
+          content: {application/json: {schema: {type: object, required: [cluster, run], properties: {cluster: {type: string}, run: {type: string}}}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/ingest/clock:
     get:
@@ -135,6 +135,7 @@ paths:
       description: NDJSON unless another format is asked for. Its since must lie within the release's day.
       parameters:
         - {name: error_parts, in: query, description: "Adds the part_ columns of the change or, without since, of the total.", schema: {type: boolean}}
+        - {name: as_published, in: query, description: Keeps records hidden that were released after this minute., schema: {type: boolean, default: false}}
         - {name: with_minute, in: query, description: Puts the minute in each row., schema: {type: boolean, default: false}}
         - {name: minute, in: path, required: true, schema: {type: string}, example: latest}
         - $ref: "#/components/parameters/since"
@@ -151,7 +152,7 @@ paths:
       summary: Releases as they are published, without gaps (role analyst)
       description: >-
         It starts at from, by default the next minute, and ends at to, by default never. It breaks if its node cannot reach the
-        controller, or at a lost minute that may yet be restored.
+        controller, or at a lost minute that may yet be restored. A range that holds a day which can still be imported gives 404.
       parameters:
         - $ref: "#/components/parameters/from"
         - $ref: "#/components/parameters/to"
@@ -500,7 +501,7 @@ paths:
           application/x-ndjson: {}
           application/json:
             schema: {type: [array, object]}
-            example: {track: b-side, title: Velvet Highway, artist: Low Tide}
+            example: {track: b-side, title: Velvet Highway, artist: Low Tide, released: "2024"}
       responses:
         "200": {$ref: "#/components/responses/Catalogue"}
         default: {$ref: "#/components/responses/Problem"}
