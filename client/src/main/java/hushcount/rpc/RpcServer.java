@@ -43,8 +43,8 @@ public final class RpcServer implements AutoCloseable {
     private final Map<Integer, RpcHandler.WithToken> handlers = new ConcurrentHashMap<>();
     private final Set<Link> links = ConcurrentHashMap.newKeySet();
     private final ArrayDeque<Link> strangers = new ArrayDeque<>();
-    private final Semaphore requestBytes = new Semaphore((int)
-            Bounds.clamp(Runtime.getRuntime().maxMemory() / HEAP_DIVISOR, RpcConnection.MAX_MESSAGE_BYTES, Integer.MAX_VALUE));
+    private final Semaphore requestBytes = new Semaphore((int) Bounds.clamp(
+            Runtime.getRuntime().maxMemory() / HEAP_DIVISOR, RpcConnection.MAX_MESSAGE_BYTES, Integer.MAX_VALUE));
     private final Thread acceptor;
     private volatile BiConsumer<String, String> onIncompatible = (token, reason) -> {};
 

@@ -1,7 +1,5 @@
 package hushcount.server.control;
 
-import hushcount.server.control.reports.CounterRoom;
-import hushcount.server.view.RowAllowance;
 import hushcount.env.Environment;
 import hushcount.env.Urgency;
 import hushcount.formats.Json;
@@ -21,6 +19,7 @@ import hushcount.server.control.orders.Protocol.Order;
 import hushcount.server.control.orders.StoreOrders;
 import hushcount.server.control.orders.SurvivorCheck;
 import hushcount.server.control.plan.KnownKeysDrafter;
+import hushcount.server.control.reports.CounterRoom;
 import hushcount.server.control.reports.Heartbeat;
 import hushcount.server.control.reports.HeartbeatInbox;
 import hushcount.server.control.reports.NodeReports;
@@ -38,6 +37,7 @@ import hushcount.server.raft.ReplicaStatus;
 import hushcount.server.settings.Settings;
 import hushcount.server.view.ClusterClock;
 import hushcount.server.view.Roster;
+import hushcount.server.view.RowAllowance;
 import hushcount.server.view.TestClock;
 import hushcount.server.view.Worker;
 import hushcount.wire.ByteReader;
@@ -225,8 +225,9 @@ public final class ControllerService implements AutoCloseable {
                 heartbeats.add(Json.read(in.readBytes(), Heartbeat.class));
             }
             worker.wake();
-            return CompletableFuture.completedFuture(
-                    rowAllowance.writeTo(new ByteWriter().writeLong(leader.status().term())).toByteArray());
+            return CompletableFuture.completedFuture(rowAllowance
+                    .writeTo(new ByteWriter().writeLong(leader.status().term()))
+                    .toByteArray());
         });
     }
 

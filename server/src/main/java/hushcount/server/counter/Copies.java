@@ -1,6 +1,5 @@
 package hushcount.server.counter;
 
-import hushcount.server.store.DiskGuard;
 import hushcount.env.Environment;
 import hushcount.server.catalogue.PriceTables;
 import hushcount.server.counter.copy.Handover;
@@ -12,6 +11,7 @@ import hushcount.server.counter.file.KeyHasher;
 import hushcount.server.counter.file.Pages;
 import hushcount.server.counter.journal.Journal;
 import hushcount.server.store.Directories;
+import hushcount.server.store.DiskGuard;
 import hushcount.server.view.Placement;
 import hushcount.server.view.View;
 import java.io.IOException;
@@ -120,7 +120,8 @@ final class Copies implements AutoCloseable {
                                         shard,
                                         directory(shard),
                                         hasher,
-pages, disk,
+                                        pages,
+                                        disk,
                                         journal,
                                         openArchives,
                                         restoring,

@@ -75,7 +75,14 @@ public final class CounterService implements AutoCloseable {
         this.views = views;
         journal = new Journal(env, directory.resolve("journal"), leastJournalBytes);
         copies = new Copies(
-                env, directory, disk, journal, peers.self(), hasher, (day, shard) -> knownKeys(files, day, shard), files);
+                env,
+                directory,
+                disk,
+                journal,
+                peers.self(),
+                hasher,
+                (day, shard) -> knownKeys(files, day, shard),
+                files);
         PeerFiles peerFiles = new PeerFiles(env, peers, copier, disk, copies::get);
         driver = new Driver(env, copies, views, feed, peerFiles, new MinuteDelays(env, metrics));
         checkpointer = new Checkpointer(env, copies, journal, views, driver::wake);

@@ -1,8 +1,8 @@
 package hushcount.server.http;
 
-import java.util.function.ToLongFunction;
-import hushcount.server.store.HeapShares;
 import hushcount.server.identity.Role;
+import hushcount.server.store.HeapShares;
+import java.util.function.ToLongFunction;
 
 /** Requests that share threads and memory. No lane can use up another's, so readers cannot crowd out ingest. */
 enum RequestClass {

@@ -1,11 +1,11 @@
 package hushcount.server.ingest;
 
-import hushcount.server.store.HeapShares;
 import hushcount.env.Environment;
 import hushcount.rpc.RpcException;
 import hushcount.rpc.RpcHandler;
 import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
+import hushcount.server.store.HeapShares;
 import hushcount.wire.Envelope;
 import hushcount.wire.Envelope.Letter;
 import hushcount.wire.Envelope.Reply;

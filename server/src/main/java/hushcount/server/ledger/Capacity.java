@@ -60,7 +60,8 @@ final class Capacity {
      *
      * @param rowBytes that the counters have yet to save. They write about as much before the rows can be deleted.
      */
-    void measure(LongSummaryStatistics copyBytes, LongSummaryStatistics imageBytes, long unappliedBytes, long rowBytes) {
+    void measure(
+            LongSummaryStatistics copyBytes, LongSummaryStatistics imageBytes, long unappliedBytes, long rowBytes) {
         mostListenerBytes = copyBytes.getSum() + footprint.spareBytes(unappliedBytes / LOG_PER_MEMORY, env.nanoTime());
         long largest = Math.max(0, imageBytes.getMax());
         largestImageBytes = largest;

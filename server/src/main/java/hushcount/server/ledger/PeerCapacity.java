@@ -1,7 +1,5 @@
 package hushcount.server.ledger;
 
-import java.util.function.LongSupplier;
-import java.util.Objects;
 import hushcount.env.Clock;
 import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
@@ -14,10 +12,12 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +33,12 @@ final class PeerCapacity {
 
     private static final Duration VALID = Duration.ofSeconds(5);
 
-    private record Answer(boolean disk, Set<Integer> fullShards, Backlogs.Pressures pressures, long heapAheadPerShare, long atNanos) {}
+    private record Answer(
+            boolean disk,
+            Set<Integer> fullShards,
+            Backlogs.Pressures pressures,
+            long heapAheadPerShare,
+            long atNanos) {}
 
     private final Clock clock;
     private final Peers peers;

@@ -1,12 +1,12 @@
 package hushcount.server.ledger;
 
-import hushcount.server.store.HeapShares;
 import hushcount.env.Environment;
 import hushcount.server.identity.Genesis;
 import hushcount.server.ledger.legacy.ErasureNote;
 import hushcount.server.ledger.legacy.LoadGuard;
 import hushcount.server.ledger.legacy.LogEraser;
 import hushcount.server.store.DiskGuard;
+import hushcount.server.store.HeapShares;
 import hushcount.server.store.Scratch;
 import java.nio.file.Path;
 import java.util.List;

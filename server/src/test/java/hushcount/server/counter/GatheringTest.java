@@ -52,6 +52,7 @@ class GatheringTest {
     private static Arrival rows(int minute, int bytes, boolean seals) {
         Cursor next = new Cursor(1, 1, 1, seals ? minute : minute - 1);
         Slice slice = new Slice(0, new byte[bytes], 0, bytes);
-        return new Arrival(Cursor.first(1, minute), new BitSet(), new Deltas(List.of(slice), next, null), DeltaFeed.ENOUGH_BYTES);
+        return new Arrival(
+                Cursor.first(1, minute), new BitSet(), new Deltas(List.of(slice), next, null), DeltaFeed.ENOUGH_BYTES);
     }
 }

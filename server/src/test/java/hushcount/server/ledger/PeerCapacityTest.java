@@ -1,18 +1,18 @@
 package hushcount.server.ledger;
 
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import hushcount.server.peer.PeerMethod;
-import hushcount.server.peer.Peers;
 import static hushcount.server.ledger.BareLedgers.until;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.env.Environment;
 import hushcount.server.ledger.Backlogs.Pressures;
+import hushcount.server.peer.PeerMethod;
+import hushcount.server.peer.Peers;
 import hushcount.server.store.MemoryNetwork;
 import hushcount.server.view.Placement;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class PeerCapacityTest {
@@ -90,11 +90,12 @@ class PeerCapacityTest {
                 () -> disk,
                 () -> memory ? List.of() : List.of(SHARD),
                 () -> Pressures.NONE,
-() -> 1000);
+                () -> 1000);
     }
 
     private PeerCapacity nodeThatIsBehind(String id, Pressures pressures) {
-        return new PeerCapacity(Environment.SYSTEM, network.join(id), () -> true, List::of, () -> pressures, () -> 1000);
+        return new PeerCapacity(
+                Environment.SYSTEM, network.join(id), () -> true, List::of, () -> pressures, () -> 1000);
     }
 
     private static Placement on(String first, String second) {

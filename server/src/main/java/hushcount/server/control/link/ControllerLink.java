@@ -1,6 +1,5 @@
 package hushcount.server.control.link;
 
-import hushcount.server.view.RowAllowance;
 import hushcount.env.Clock;
 import hushcount.env.Environment;
 import hushcount.env.Urgency;
@@ -27,6 +26,7 @@ import hushcount.server.peer.Peers;
 import hushcount.server.view.ClusterView;
 import hushcount.server.view.Placement;
 import hushcount.server.view.RealTime;
+import hushcount.server.view.RowAllowance;
 import hushcount.server.view.View;
 import hushcount.server.view.Worker;
 import java.io.IOException;

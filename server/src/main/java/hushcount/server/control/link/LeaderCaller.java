@@ -1,6 +1,5 @@
 package hushcount.server.control.link;
 
-import hushcount.server.view.RowAllowance;
 import hushcount.env.Environment;
 import hushcount.formats.Json;
 import hushcount.rpc.RpcException;
@@ -8,6 +7,7 @@ import hushcount.server.control.orders.Protocol;
 import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
 import hushcount.server.view.Cells;
+import hushcount.server.view.RowAllowance;
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
 import java.time.Duration;

@@ -1,8 +1,8 @@
 package hushcount.server.control.link;
 
-import hushcount.server.view.RowAllowance;
 import hushcount.env.Environment;
 import hushcount.env.Urgency;
+import hushcount.server.view.RowAllowance;
 import hushcount.server.view.Worker;
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
@@ -71,7 +71,8 @@ final class ReportForwarder implements AutoCloseable {
             worker.wake();
         }
         return leader.isInReach()
-                ? CompletableFuture.completedFuture(allowance.writeTo(new ByteWriter()).toByteArray())
+                ? CompletableFuture.completedFuture(
+                        allowance.writeTo(new ByteWriter()).toByteArray())
                 : CompletableFuture.failedFuture(new IOException("the controller's leader does not answer"));
     }
 

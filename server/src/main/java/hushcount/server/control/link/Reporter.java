@@ -1,7 +1,5 @@
 package hushcount.server.control.link;
 
-import hushcount.wire.ByteReader;
-import hushcount.server.view.RowAllowance;
 import hushcount.env.Environment;
 import hushcount.env.Urgency;
 import hushcount.formats.Json;
@@ -9,8 +7,10 @@ import hushcount.server.admin.NodeReport;
 import hushcount.server.control.reports.Heartbeat;
 import hushcount.server.control.witness.Witness;
 import hushcount.server.peer.PeerMethod;
+import hushcount.server.view.RowAllowance;
 import hushcount.server.view.View;
 import hushcount.server.view.Worker;
+import hushcount.wire.ByteReader;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -84,10 +84,11 @@ final class Reporter implements AutoCloseable {
                 Json.write(new Heartbeat(report, sources.witness().minute(), version, run, ++serial, fenced));
         CompletableFuture<RowAllowance> sent = heads.inUse()
                 ? heads.call(
-                        PeerMethod.CELL_REPORT,
-                        ReportForwarder.request(report.node(), hurried, heartbeat),
-                        rosters.heartbeat(),
-                        HEDGE).thenApply(answer -> RowAllowance.readFrom(new ByteReader(answer)))
+                                PeerMethod.CELL_REPORT,
+                                ReportForwarder.request(report.node(), hurried, heartbeat),
+                                rosters.heartbeat(),
+                                HEDGE)
+                        .thenApply(answer -> RowAllowance.readFrom(new ByteReader(answer)))
                 : leader.report(List.of(heartbeat)).thenApply(LeaderCaller.Heard::allowance);
         if (LeaderCaller.succeeds(sent)) {
             rowAllowance = sent.join().or(rowAllowance);

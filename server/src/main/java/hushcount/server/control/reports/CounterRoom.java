@@ -32,7 +32,8 @@ public final class CounterRoom {
     private CounterRoom(Topology topology, NodeReports reports) {
         this.topology = topology;
         this.reports = reports;
-        topology.counters().forEach(shard -> shard.holders().forEach(node -> copiesByNode.merge(node, 1, Integer::sum)));
+        topology.counters()
+                .forEach(shard -> shard.holders().forEach(node -> copiesByNode.merge(node, 1, Integer::sum)));
     }
 
     public static RowAllowance allowance(Topology topology, NodeReports reports) {
@@ -50,7 +51,8 @@ public final class CounterRoom {
         for (int shard = 0; shard < topology.counters().size(); shard++) {
             least = Math.min(least, ofMajority(shard, topology.counters().get(shard), ofSilentNode));
         }
-        boolean allAreKnown = copiesByNode.keySet().stream().allMatch(node -> reports.up(node) || reports.isSilent(node));
+        boolean allAreKnown =
+                copiesByNode.keySet().stream().allMatch(node -> reports.up(node) || reports.isSilent(node));
         return least == Long.MAX_VALUE && !allAreKnown ? RowAllowance.UNKNOWN : new RowAllowance(least);
     }
 
@@ -79,6 +81,9 @@ public final class CounterRoom {
         long room = new MemoryShares(memory.shareBytes()).countersBeforeRefusing() - memory.counterBytes();
         return memory.full()
                 ? 0
-                : Math.max(0, room) / MEMORY_PER_ROW_BYTE * topology.counters().size() / copiesByNode.getOrDefault(report.node(), 1);
+                : Math.max(0, room)
+                        / MEMORY_PER_ROW_BYTE
+                        * topology.counters().size()
+                        / copiesByNode.getOrDefault(report.node(), 1);
     }
 }

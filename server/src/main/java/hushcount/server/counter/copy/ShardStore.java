@@ -1,6 +1,5 @@
 package hushcount.server.counter.copy;
 
-import hushcount.server.store.DiskGuard;
 import hushcount.env.Clock;
 import hushcount.formats.Minutes;
 import hushcount.privacy.DayPlan;
@@ -21,6 +20,7 @@ import hushcount.server.counter.tally.History;
 import hushcount.server.counter.tally.Plan;
 import hushcount.server.counter.tally.Position;
 import hushcount.server.store.Directories;
+import hushcount.server.store.DiskGuard;
 import hushcount.server.store.UnreadableFileException;
 import hushcount.server.view.Day;
 import hushcount.server.view.Publication;

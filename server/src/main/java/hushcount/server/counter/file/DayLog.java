@@ -1,6 +1,5 @@
 package hushcount.server.counter.file;
 
-import hushcount.server.store.DiskGuard;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -8,6 +7,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import hushcount.server.counter.file.Section.Kind;
 import hushcount.server.store.DamagedFileException;
 import hushcount.server.store.Directories;
+import hushcount.server.store.DiskGuard;
 import hushcount.server.store.DiskReads;
 import hushcount.server.store.FileChannels;
 import hushcount.server.store.MappedFiles;

@@ -1,10 +1,10 @@
 package hushcount.server.counter.file;
 
-import java.io.UncheckedIOException;
-import java.io.IOException;
 import hushcount.server.store.DiskGuard;
 import hushcount.server.store.HugePages;
 import hushcount.server.store.MemoryShares;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
 import java.util.BitSet;

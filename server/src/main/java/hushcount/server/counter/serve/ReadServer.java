@@ -1,6 +1,5 @@
 package hushcount.server.counter.serve;
 
-import hushcount.server.store.HeapShares;
 import hushcount.env.Environment;
 import hushcount.env.Urgency;
 import hushcount.formats.Minutes;
@@ -16,6 +15,7 @@ import hushcount.server.counter.serve.ReadRequest.Part;
 import hushcount.server.counter.tally.History;
 import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
+import hushcount.server.store.HeapShares;
 import hushcount.server.view.ClusterView;
 import hushcount.server.view.View;
 import hushcount.wire.ByteReader;

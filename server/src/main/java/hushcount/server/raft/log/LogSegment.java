@@ -231,7 +231,8 @@ public record LogSegment(Path file, long first, long last) {
         Frame frame = Frame.of(record);
         if (frame.entryBytes() == 0
                 || frame.recordBytes() > record.limit()
-                || Crc.of(record.array(), record.arrayOffset(), frame.checksumAt()) != record.getInt(frame.checksumAt())) {
+                || Crc.of(record.array(), record.arrayOffset(), frame.checksumAt())
+                        != record.getInt(frame.checksumAt())) {
             return null;
         }
         LogEntryProto entry = LogEntryProto.parser()

@@ -28,7 +28,8 @@ record Credit(String receiver, int quietMillis, long rescue, int streamBytes, Li
 
     /** A stream has one reply at a time on its way or waiting to be counted, so this bounds the rows of all of them. */
     static int streamBytesWithin(long heapBytes, int streams) {
-        return Integer.highestOneBit(Math.clamp(heapBytes / Math.max(1, streams), LEAST_STREAM_BYTES, Delivery.STREAM_BYTES));
+        return Integer.highestOneBit(
+                Math.clamp(heapBytes / Math.max(1, streams), LEAST_STREAM_BYTES, Delivery.STREAM_BYTES));
     }
 
     byte[] encode() {
@@ -42,7 +43,10 @@ record Credit(String receiver, int quietMillis, long rescue, int streamBytes, Li
             boolean newShards = !Arrays.equals(ask.counterShards(), shards);
             source = ask.source();
             shards = ask.counterShards();
-            out.writeByte((ask.patient() ? PATIENT : 0) | (newSource ? NEW_SOURCE : 0) | (newShards ? NEW_SHARDS : 0) | halvings << HALVINGS_SHIFT);
+            out.writeByte((ask.patient() ? PATIENT : 0)
+                    | (newSource ? NEW_SOURCE : 0)
+                    | (newShards ? NEW_SHARDS : 0)
+                    | halvings << HALVINGS_SHIFT);
             if (newSource) {
                 out.writeString(source);
             }

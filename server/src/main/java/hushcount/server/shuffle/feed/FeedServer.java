@@ -148,8 +148,8 @@ public final class FeedServer implements AutoCloseable {
             return cannotHelp;
         }
         try {
-            Outbox.Reading reading =
-                    source.outbox().read(ask.from(), ask.counterShards(), Math.min(streamBytes, enoughFor(ask, source.outbox())));
+            Outbox.Reading reading = source.outbox()
+                    .read(ask.from(), ask.counterShards(), Math.min(streamBytes, enoughFor(ask, source.outbox())));
             return switch (reading.relation()) {
                 case BEHIND ->
                     new Rows(reading.next(), reading.child(), source.leader().orElse(""), reading.shares());

@@ -1,10 +1,10 @@
 package hushcount.server.shuffle.feed;
 
-import java.util.function.IntSupplier;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 

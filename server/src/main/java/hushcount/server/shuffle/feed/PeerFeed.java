@@ -1,12 +1,12 @@
 package hushcount.server.shuffle.feed;
 
-import hushcount.server.store.HeapShares;
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
 import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
 import hushcount.server.shuffle.outbox.Cursor;
 import hushcount.server.shuffle.outbox.Outbox;
+import hushcount.server.store.HeapShares;
 import hushcount.server.view.ClusterView;
 import hushcount.server.view.View;
 import hushcount.wire.ByteReader;
@@ -61,7 +61,8 @@ public final class PeerFeed implements DeltaFeed, AutoCloseable {
         thread = new FeedThread(env, "ledger-feed", this::step);
         relay = new Relay(env, peers, ownOutboxes::grant);
         sources = new Sources(peers.self());
-        Link.Owner owner = new Link.Owner(peers.self(), thread, () -> rescue, this::enoughBytes, () -> linksChanged = true);
+        Link.Owner owner =
+                new Link.Owner(peers.self(), thread, () -> rescue, this::enoughBytes, () -> linksChanged = true);
         routes = new Routes(owner, peers, ownOutboxes::grant, relay);
         cluster.onChange(thread::wake);
         thread.start();

@@ -1,12 +1,12 @@
 package hushcount.server.shuffle.feed;
 
-import hushcount.server.store.HeapShares;
 import hushcount.env.Environment;
 import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
 import hushcount.server.shuffle.feed.HeldCredits.Held;
 import hushcount.server.shuffle.feed.HeldCredits.News;
 import hushcount.server.shuffle.outbox.Cursor;
+import hushcount.server.store.HeapShares;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -54,7 +54,12 @@ final class Relay implements Sender, AutoCloseable {
         credits = new HeldCredits(thread, env.memoryBytes());
         HeapShares heap = new HeapShares(env.maxHeapBytes());
         cache = new RelayCache(heap.cachedRows());
-        Link.Owner owner = new Link.Owner(peers.self() + " relay", thread, () -> rescue, () -> Credit.streamBytesWithin(heap.relayedRows(), fetches.size()), () -> linksChanged = true);
+        Link.Owner owner = new Link.Owner(
+                peers.self() + " relay",
+                thread,
+                () -> rescue,
+                () -> Credit.streamBytesWithin(heap.relayedRows(), fetches.size()),
+                () -> linksChanged = true);
         links = new Links(owner, peers, PeerMethod.ROWS, ownOutboxes);
         Sender.serve(this, PeerMethod.RELAYED_ROWS, peers);
         thread.start();
@@ -159,8 +164,9 @@ final class Relay implements Sender, AutoCloseable {
 
     private void deliver(Held held) {
         @Nullable Reply[] told = Objects.requireNonNull(replies.remove(held));
-        held.deliver(
-                index -> told[index] instanceof Rows rows ? cache.extend(held.asks.get(index), rows, held.streamBytes) : told[index]);
+        held.deliver(index -> told[index] instanceof Rows rows
+                ? cache.extend(held.asks.get(index), rows, held.streamBytes)
+                : told[index]);
     }
 
     /** A fetch outlives its waiters a little, since they come back with their next credits. */

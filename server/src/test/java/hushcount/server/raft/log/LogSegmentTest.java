@@ -1,11 +1,11 @@
 package hushcount.server.raft.log;
 
-import java.lang.management.ManagementFactory;
-import com.sun.management.ThreadMXBean;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import hushcount.server.raft.standing.IntactMark;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -84,17 +84,18 @@ class LogSegmentTest {
         Random random = new Random(1);
         List<Integer> lengths = new ArrayList<>();
         LogWriter writer = new LogFiles(other, new IntactMark(other)).writer(64 << 20);
-            for (int index = 0; index < 300; index++) {
-                lengths.add(1 + random.nextInt(1 << random.nextInt(21)));
-                var data = StateMachineLogEntryProto.newBuilder()
-                        .setLogData(ByteString.copyFromUtf8("x".repeat(lengths.getLast())));
-                var entry = LogEntryProto.newBuilder().setTerm(1).setIndex(index);
-                var _ = writer.write(entry.setStateMachineLogEntry(data).build());
-            }
-            writer.sync();
+        for (int index = 0; index < 300; index++) {
+            lengths.add(1 + random.nextInt(1 << random.nextInt(21)));
+            var data = StateMachineLogEntryProto.newBuilder()
+                    .setLogData(ByteString.copyFromUtf8("x".repeat(lengths.getLast())));
+            var entry = LogEntryProto.newBuilder().setTerm(1).setIndex(index);
+            var _ = writer.write(entry.setStateMachineLogEntry(data).build());
+        }
+        writer.sync();
         writer.close();
         ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
-        LogSegment segment = new LogFiles(other, new IntactMark(other)).segments().getFirst();
+        LogSegment segment =
+                new LogFiles(other, new IntactMark(other)).segments().getFirst();
         List<Integer> found = new ArrayList<>();
         LogSegment.Visitor measure = (entry, _, _) ->
                 found.add(entry.getStateMachineLogEntry().getLogData().size());

@@ -1,7 +1,5 @@
 package hushcount.server.shuffle.feed;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static hushcount.server.ledger.Fixtures.GENESIS;
 import static hushcount.server.ledger.Fixtures.NOON;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -28,6 +26,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FeedServerTest implements Peers {
     @TempDir
@@ -111,7 +111,8 @@ class FeedServerTest implements Peers {
         Credit credit = new Credit("n2", 0, 0, Credit.streamBytesWithin(heapBytes, ledgers), List.of(ask));
         Delivery delivery = server.grant(Credit.decode(credit.encode())).get(20, TimeUnit.SECONDS);
 
-        long chunks = ((Rows) delivery.items().getFirst().reply()).next().seq() - ask.from().seq();
+        long chunks = ((Rows) delivery.items().getFirst().reply()).next().seq()
+                - ask.from().seq();
         long beforeTheLastChunk = delivery.rowBytes() / chunks * (chunks - 1);
         assertThat(ledgers * beforeTheLastChunk).isLessThanOrEqualTo(heapBytes);
     }
@@ -147,12 +148,17 @@ class FeedServerTest implements Peers {
 
     /** Each cursor has a receiver of its own. */
     private CompletableFuture<Delivery> ask(Cursor from) {
-        return server.grant(
-                new Credit(from.toString(), 60_000, 0, Delivery.STREAM_BYTES, List.of(new Ask(self(), from, new int[] {0}, false))));
+        return server.grant(new Credit(
+                from.toString(),
+                60_000,
+                0,
+                Delivery.STREAM_BYTES,
+                List.of(new Ask(self(), from, new int[] {0}, false))));
     }
 
     private long chunksDelivered(Ask ask) throws Exception {
-        Delivery delivery = server.grant(new Credit("n2", 0, 0, Delivery.STREAM_BYTES, List.of(ask))).get(20, TimeUnit.SECONDS);
+        Delivery delivery = server.grant(new Credit("n2", 0, 0, Delivery.STREAM_BYTES, List.of(ask)))
+                .get(20, TimeUnit.SECONDS);
         return ((Rows) delivery.items().getFirst().reply()).next().seq()
                 - ask.from().seq();
     }
