@@ -54,6 +54,11 @@ public final class Access {
         return listings(scoped(catalogues.current().within(scopeOf(token, minute + 1)), minute, List.of()), room);
     }
 
+    /** For questions about what a token may see that concern no one day. */
+    public Editions editions(Token token) {
+        return new Editions(catalogue(token), List.of());
+    }
+
     public Names names(Token token, @Nullable List<String> columns, int most, Room room) {
         return new Names(catalogue(token), columns, most, room);
     }
