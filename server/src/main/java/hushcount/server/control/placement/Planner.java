@@ -121,7 +121,10 @@ public final class Planner {
 
     private Optional<ControllerState> plan(List<String> controllerMembers) {
         Topology old = state.topology();
-        List<LedgerShard> ledgers = new SharedFileCopies(state, nodeReports).withoutHastyMoves(ledgers()).stream().map(this::awayFromWrittenOffCopies).toList();
+        List<LedgerShard> ledgers = new SharedFileCopies(state, nodeReports)
+                .withoutHastyMoves(ledgers()).stream()
+                        .map(this::awayFromWrittenOffCopies)
+                        .toList();
         List<Placement> counters = new CounterPlanner(state, nodeReports, pool).next();
         Placement controller = controller(controllerMembers);
         Policy policy = state.policy();

@@ -92,7 +92,12 @@ class WritingOffTest {
     }
 
     private static List<String> holdersOf(LedgerShard shard, PaperCluster cluster) {
-        return cluster.state.topology().ledger(shard.id()).orElseThrow().placement().holders();
+        return cluster.state
+                .topology()
+                .ledger(shard.id())
+                .orElseThrow()
+                .placement()
+                .holders();
     }
 
     private void assertRefused(int status, AdminRequest order) {
