@@ -1,5 +1,6 @@
 package hushcount.cli.admin;
 
+import java.util.NavigableMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -106,7 +107,7 @@ class ImportInputTest {
         return new ImportInput(List.of("s3://store/" + pattern + "?region=eu-west-1"), List.of(leftOut), _ -> bucket);
     }
 
-    private TreeMap<String, Long> list(String prefix) {
+    private NavigableMap<String, Long> list(String prefix) {
         TreeMap<String, Long> sizes = new TreeMap<>();
         names.stream().filter(name -> name.startsWith(prefix)).forEach(name -> sizes.put(name, (long) name.length()));
         return sizes;

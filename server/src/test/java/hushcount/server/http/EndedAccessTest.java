@@ -1,5 +1,7 @@
 package hushcount.server.http;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -49,11 +51,12 @@ class EndedAccessTest extends WithStagedNode {
                 .isEqualTo(200);
     }
 
-    @Test
-    void anAnswerAcknowledgesNothingOfADayThatWasAbandonedMeanwhile() throws Exception {
+    @ParameterizedTest
+    @ValueSource(strings = {"2026-03-07T00:00:00Z", "2026-03-06T00:00:00Z"})
+    void anAnswerAcknowledgesNothingOfADayThatWasAbandonedMeanwhile(String resumes) throws Exception {
         node.whenJudging = () -> {
             node.controller.published = StagedController.minute("2026-03-06T00:00:00Z");
-            node.controller.firstOfOrigin = StagedController.minute("2026-03-07T00:00:00Z");
+            node.controller.firstOfOrigin = StagedController.minute(resumes);
             node.controller.announce();
         };
         assertThat(node.post("ingest", "/v1/events", IngestTest.NDJSON, IngestTest.event("e"))
