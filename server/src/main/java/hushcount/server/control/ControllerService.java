@@ -19,6 +19,7 @@ import hushcount.server.control.orders.Protocol.Order;
 import hushcount.server.control.orders.StoreOrders;
 import hushcount.server.control.orders.SurvivorCheck;
 import hushcount.server.control.plan.KnownKeysDrafter;
+import hushcount.server.control.reports.CounterRoom;
 import hushcount.server.control.reports.Heartbeat;
 import hushcount.server.control.reports.HeartbeatInbox;
 import hushcount.server.control.reports.NodeReports;
@@ -36,6 +37,7 @@ import hushcount.server.raft.ReplicaStatus;
 import hushcount.server.settings.Settings;
 import hushcount.server.view.ClusterClock;
 import hushcount.server.view.Roster;
+import hushcount.server.view.RowAllowance;
 import hushcount.server.view.TestClock;
 import hushcount.server.view.Worker;
 import hushcount.wire.ByteReader;
@@ -108,6 +110,7 @@ public final class ControllerService implements AutoCloseable {
     /** The last term in which this node led, and had asked the witnesses. */
     private volatile long tenureTerm;
 
+    private volatile RowAllowance rowAllowance = RowAllowance.UNKNOWN;
     private long followedRoster;
     private final StuckWarnings warnings = new StuckWarnings();
 
@@ -222,8 +225,9 @@ public final class ControllerService implements AutoCloseable {
                 heartbeats.add(Json.read(in.readBytes(), Heartbeat.class));
             }
             worker.wake();
-            return CompletableFuture.completedFuture(
-                    new ByteWriter().writeLong(leader.status().term()).toByteArray());
+            return CompletableFuture.completedFuture(rowAllowance
+                    .writeTo(new ByteWriter().writeLong(leader.status().term()))
+                    .toByteArray());
         });
     }
 
@@ -447,6 +451,7 @@ public final class ControllerService implements AutoCloseable {
             }
         }
         leadership = null;
+        rowAllowance = RowAllowance.UNKNOWN;
         heartbeats.takeAll();
         for (Question question = questions.poll(); question != null; question = questions.poll()) {
             question.answer().completeExceptionally(notLeading());
@@ -508,6 +513,10 @@ public final class ControllerService implements AutoCloseable {
         List<Heartbeat> heard = heartbeats.takeAll();
         offers.note(heard);
         current.step(heard);
+        ControllerState state = machine.state();
+        if (state != null && !heard.isEmpty()) {
+            rowAllowance = CounterRoom.allowance(state.topology(), nodeReports);
+        }
         Question question = questions.poll();
         if (question != null) {
             try {
