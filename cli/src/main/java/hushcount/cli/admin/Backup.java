@@ -30,6 +30,7 @@ import java.util.zip.CheckedOutputStream;
 /** Brings a folder of backups up to date. If it succeeds, all that the cluster has to back up is whole in the folder. */
 record Backup(BackupPlace place, BackupFolder backups, Api api) {
     private static final String DRAFT = ".partial";
+    private static final int MOST_CATALOGUES = 10;
 
     interface Content {
         void writeTo(OutputStream out) throws IOException;
@@ -48,10 +49,7 @@ record Backup(BackupPlace place, BackupFolder backups, Api api) {
             } else {
                 parts.attempt(controller, () -> replaceController(controller));
             }
-            String catalogue = contents.catalogue();
-            if (catalogue != null) {
-                parts.attempt(catalogue, () -> replaceCatalogue(catalogue, contents));
-            }
+            backUpCatalogue(parts);
             boolean changed = false;
             for (LocalDate day : chosen.isEmpty() ? contents.days() : chosen) {
                 changed |= parts.attemptIfNeeded(day, () -> update(day, contents, !chosen.isEmpty()));
@@ -59,6 +57,25 @@ record Backup(BackupPlace place, BackupFolder backups, Api api) {
             parts.requireAll();
             if (!changed) {
                 System.out.println(contents.days().isEmpty() ? "No day is closed yet." : place + " is up to date.");
+            }
+        }
+    }
+
+    /** The cluster serves only its present catalogue, and an update gives that another name. */
+    private void backUpCatalogue(Parts parts) {
+        DayBackups.Contents contents = BackupFolder.contentsOf(api);
+        for (int tried = 1; contents.catalogue() != null; tried++) {
+            String file = contents.catalogue();
+            try {
+                replaceCatalogue(file, contents);
+                parts.succeed(file);
+                return;
+            } catch (Failure | IOException e) {
+                contents = BackupFolder.contentsOf(api);
+                if (file.equals(contents.catalogue()) || tried == MOST_CATALOGUES) {
+                    parts.fail(file, Failure.describe(e));
+                    return;
+                }
             }
         }
     }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hushcount.formats.Json;
+import hushcount.fixtures.KnownBug;
 import hushcount.formats.Minutes;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.admin.Refusal;
@@ -102,6 +103,24 @@ class ClosedDayTest {
         cluster.order(new AdminRequest.ApplyConfig(retaining(4)));
         restore(backup);
         assertThat(standing(LAST_OF_DAY)).isInstanceOf(View.Published.class);
+    }
+
+    @Test
+    @KnownBug(ids = "O3047", shownBy = "an erased day whose shards are not in yet")
+    void anErasedDayStaysPastTheRetentionUntilItsShardsAreIn() {
+        ClosedDay backup = backUp(DAY);
+        publishThrough(Minutes.lastOf(DAY + 1));
+        cluster.commit(cluster.state.with(
+                cluster.state.schedule().retainingFrom(DAY + 1).withoutDaysBefore(DAY + 1)));
+        Administration controller = new Administration(
+                cluster.state, cluster.nodeReports, Minutes.startMillis(now), false, (_, _) -> Optional.empty());
+
+        cluster.commit(controller
+                .restore(new Protocol.Restoration("root", backup, false))
+                .next());
+        assertThat(standing(LAST_OF_DAY))
+                .as("an erased day whose shards are not in yet")
+                .isEqualTo(Unreadable.PAST_RETENTION);
     }
 
     @Test
