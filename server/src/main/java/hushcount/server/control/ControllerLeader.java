@@ -1,5 +1,6 @@
 package hushcount.server.control;
 
+import hushcount.server.control.witness.StoreScouts;
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
 import hushcount.privacy.DayPlan;
@@ -102,6 +103,7 @@ final class ControllerLeader {
     private final SaltGuard salts;
     private final StoreCheck storeCheck;
     private final MarkWait markWait;
+    private final StoreScouts scouts;
     private final PlanningRounds planning;
     private final Punctuality punctuality;
     private @Nullable Double lastReleaseLagSeconds;
@@ -133,6 +135,7 @@ final class ControllerLeader {
         ceiling = new CeilingGuard(office.founding().genesis().ceiling());
         storeCheck = new StoreCheck(env, office.store());
         markWait = new MarkWait(env, office.marker());
+        scouts = new StoreScouts(env, office.peers());
         salts = new SaltGuard(
                 env,
                 office.peers(),
@@ -176,6 +179,7 @@ final class ControllerLeader {
             punctuality.noteOnTime(steadyMillis());
         }
         agree();
+        handOverToOneOf(scouts.betterLeaders(state().view(), waitsForStore().isPresent()));
         log.commit(rises.next(state()));
         clockWatch.observe(state(), steadyMillis());
         log.commit(firstMinutes.correct(state(), steadyMillis()));
@@ -229,6 +233,8 @@ final class ControllerLeader {
         OptionalInt forgotten = markWait.follow(state().view());
         if (forgotten.isPresent()) {
             log.commit(Calendar.noticeRollback(state(), forgotten.getAsInt(), 0));
+        } else if (isReplaced()) {
+            log.commit(new StoreOrders(state(), nodeReports).haltAsReplaced());
         }
     }
 
@@ -273,7 +279,7 @@ final class ControllerLeader {
                 overdue()
                         ? waitsForStore()
                                 .filter(_ -> !state().progress().halted())
-                                .map(diagnosis::withheldForStore)
+                                .map(failure -> isReplaced() ? diagnosis.withheldAsReplaced() : diagnosis.withheldForStore(failure))
                                 .orElseGet(() -> diagnosis.withheld(salts.replacedSeed()))
                         : clockWatch.withheld(state(), steadyMillis()),
                 diagnosis.nodes(),
@@ -342,6 +348,11 @@ final class ControllerLeader {
     /** Present while a release waits for the object store, with the reason. */
     Optional<String> waitsForStore() {
         return storeCheck.waitsBecause().or(() -> markWait.waitsBecause(state().view()));
+    }
+
+    /** Whether the store has told this leader that the cluster has a successor, and the cluster has not halted for that. */
+    boolean isReplaced() {
+        return markWait.isReplaced(state().view());
     }
 
     void goOnWithoutStore() {

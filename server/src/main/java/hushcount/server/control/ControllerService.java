@@ -1,5 +1,6 @@
 package hushcount.server.control;
 
+import hushcount.server.control.witness.MarkWait;
 import hushcount.env.Environment;
 import hushcount.env.Urgency;
 import hushcount.formats.Json;
@@ -326,6 +327,9 @@ public final class ControllerService implements AutoCloseable {
             if (skips && leader.waitsForStore().isEmpty()) {
                 throw new Refusal(409, "No release waits for the object store.");
             }
+            if (skips && leader.isReplaced()) {
+                throw new Refusal(409, "The store does answer: " + MarkWait.ReplacedException.REASON + ".");
+            }
             if (order.request() instanceof AdminRequest.AbandonDay) {
                 leader.requireKnownPunctuality();
                 // Its own refusal comes first, since the claim that it may lack makes the first tokens work.
@@ -337,6 +341,11 @@ public final class ControllerService implements AutoCloseable {
             Administration.Decision decision = Auditing.decide(admin, order.request());
             if (order.request() instanceof AdminRequest.ApplyConfig(Settings next)) {
                 new StoreOrders(admin.state(), admin.nodeReports()).requireFitStore(next, storeNews::requireDaysIn);
+            }
+            if (order.request() instanceof AdminRequest.GiveUpDays
+                    && decision.action() == null
+                    && leader.waitsForStore().isPresent()) {
+                new StoreOrders(admin.state(), admin.nodeReports()).requireNoDayIsOffloaded();
             }
             return decision.answer() instanceof Trouble found
                     ? new Administration.Decision(decision.next(), null, completed(found, leader))
@@ -352,7 +361,7 @@ public final class ControllerService implements AutoCloseable {
     /** With what only the leader's own memory holds. */
     private Trouble completed(Trouble found, ControllerLeader leader) {
         return found.kind() == Trouble.Kind.DELAYED && leader.waitsForStore().isPresent()
-                ? Trouble.of(Trouble.Kind.AWAITS_STORE)
+                ? Trouble.of(leader.isReplaced() ? Trouble.Kind.REPLACED : Trouble.Kind.AWAITS_STORE)
                 : forgotten.addTo(found, leader.state().topology().roster());
     }
 

@@ -46,6 +46,7 @@ public record Progress(
      * UNVOUCHED     the same, or enough witnesses vouch
      * UNBEGUN       the operator says that this is a first start, or RESTORED or a rollback takes its place
      * UNCLAIMED     the operator claims the cluster, or restores it
+     * REPLACED      the operator takes the store's folder back
      * </pre>
      */
     public enum Hold {
@@ -60,7 +61,9 @@ public record Progress(
         /** It has not been restored either, so its tokens may be revoked ones. */
         UNCLAIMED,
         /** A ledger's copy has found that its leader counted more than the caps allow. */
-        FAILED_AUDIT
+        FAILED_AUDIT,
+        /** Another run of the cluster has taken the store's folder over, and may publish the same minutes. None below level 7. */
+        REPLACED
     }
 
     public Progress {
@@ -97,6 +100,10 @@ public record Progress(
         return rolledBack() || !holds.isEmpty();
     }
 
+    public boolean isHaltedOnlyBy(Hold hold) {
+        return holds(hold) && !without(hold).halted();
+    }
+
     /** Whether the cluster is halted in a way that may have cost it its operators' tokens. */
     public boolean mayLackTokens() {
         return holds(Hold.UNCLAIMED) || rolledBack() || copied();
@@ -117,7 +124,7 @@ public record Progress(
 
     /** Whether {@code published} really is the newest minute that anyone has seen. */
     public boolean latestKnown() {
-        return !copied() && !lostTheLatest();
+        return !copied() && !holds(Hold.REPLACED) && !lostTheLatest();
     }
 
     /** Whether nothing has been published since a rollback. */

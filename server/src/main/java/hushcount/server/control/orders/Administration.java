@@ -530,7 +530,7 @@ public record Administration(
                 Instant.ofEpochMilli(Math.max(nowMillis, old.settingsChanged().toEpochMilli() + 1));
         // Even the same settings are dated anew, so that no older backup outranks this order.
         ControllerState next = state.with(old.with(settings, changed));
-        String action = "apply-config " + Json.MAPPER.writeValueAsString(settings);
+        String action = StoreHistory.APPLIED + Json.MAPPER.writeValueAsString(settings);
         return new Decision(next, settings.equals(old.settings()) ? null : action, configuration(next));
     }
 
