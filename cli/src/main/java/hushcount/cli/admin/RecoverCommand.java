@@ -113,7 +113,7 @@ final class RecoverCommand implements Callable<Integer> {
             System.out.println("\n" + account(trouble, status));
             if (places.isEmpty() && (trouble.kind() == Kind.ROLLED_BACK || trouble.kind() == Kind.COPIED)) {
                 System.out.println(
-                        "The settings, tokens and catalogue may be old ones. If there is a backup, name it with --backup. If not, repeat those changes before you abandon the day.");
+                        "The settings, tokens and catalogue may be old ones. If there is a backup, name it with --backup. If not, repeat revocations and any lowering of epsilon now, and other changes as soon as the halt has ended.");
             }
             if (status.needsStoreTakeover() && status.withheld() == null) {
                 boolean isLastStep = offered.isEmpty();

@@ -1,5 +1,6 @@
 package hushcount.server.control;
 
+import hushcount.server.control.orders.HaltRules;
 import hushcount.server.control.witness.MarkWait;
 import hushcount.env.Environment;
 import hushcount.env.Urgency;
@@ -338,7 +339,7 @@ public final class ControllerService implements AutoCloseable {
             if (!(order.request() instanceof AdminRequest.CreateToken && admin.isOwnerWithoutToken(order.operator()))) {
                 founding.admit(order.request(), admin.state().progress(), owners::provesClaim);
             }
-            Administration.Decision decision = Auditing.decide(admin, order.request());
+            Administration.Decision decision = rulesFor(admin).decide(order.operator(), order.request());
             if (order.request() instanceof AdminRequest.ApplyConfig(Settings next)) {
                 new StoreOrders(admin.state(), admin.nodeReports()).requireFitStore(next, storeNews::requireDaysIn);
             }
@@ -356,6 +357,10 @@ public final class ControllerService implements AutoCloseable {
             leader.goOnWithoutStore();
         }
         return outcome;
+    }
+
+    private HaltRules rulesFor(Administration admin) {
+        return new HaltRules(admin, admin.state().schedule().store() != null && !storeNews.hasCheckedStart());
     }
 
     /** With what only the leader's own memory holds. */
@@ -393,7 +398,7 @@ public final class ControllerService implements AutoCloseable {
 
     private CompletableFuture<byte[]> store(Protocol.NewCatalogue order) {
         return ask(leader -> leader.carryOut(
-                order.operator(), OrderEnvelope.of(order), admin -> Auditing.rationed(admin, admin.store(order))));
+                order.operator(), OrderEnvelope.of(order), admin -> rulesFor(admin).store(order)));
     }
 
     private CompletableFuture<byte[]> audit(ControllerState.AuditEntry entry) {

@@ -173,7 +173,7 @@ final class Router extends Handler.Abstract {
         }
         Token token = bearer.token();
         if (!aboutThisNode && !FOR_CLAIMING.contains(route.path())) {
-            tokens.requireClaimed(bearer);
+            tokens.requireCurrent(bearer, lane);
         }
         nameOtherNodes(request, token, reply);
         readLog.noteStart(request, route, bearer.name());

@@ -155,10 +155,17 @@ final class Tokens {
                 exchange -> exchange.reply().json(askController(controller::challenge))));
     }
 
-    /** The first tokens of a cluster that may have been created again could be revoked ones. */
-    void requireClaimed(Bearer bearer) {
-        if (bearer.equals(OWNER) || releases.view().progress().holds(Progress.Hold.UNCLAIMED)) {
+    /**
+     * The tokens of a cluster that may have been created again or put back could be revoked ones, so they read nothing. Events and orders
+     * need no refusal here, since the ledgers and the controller heed the halt.
+     */
+    void requireCurrent(Bearer bearer, RequestClass lane) {
+        Progress progress = releases.view().progress();
+        if (progress.holds(Progress.Hold.UNCLAIMED)) {
             throw new Refusal(503, Progress.UNCLAIMED_REASON);
+        }
+        if (bearer.equals(OWNER) || (progress.mayLackTokens() && lane.role() == Role.ANALYST)) {
+            throw new Refusal(503, Progress.OLD_STATE_REASON + " Nothing is read until an operator has ended the halt.");
         }
     }
 

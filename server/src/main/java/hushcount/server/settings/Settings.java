@@ -77,6 +77,14 @@ public record Settings(
         return new Settings(privacy, lateness, earliness, retentionDays, cellSize, watch, other);
     }
 
+    public Settings withPrivacy(Parameters other) {
+        return new Settings(other, lateness, earliness, retentionDays, cellSize, watch, store);
+    }
+
+    public Settings withEpsilonOfAtMost(double most) {
+        return privacy.epsilon() > most ? withPrivacy(privacy.withEpsilon(most)) : this;
+    }
+
     /** Refuses a budget that protects nobody, unless the cluster runs on a test clock. */
     public void checkFor(boolean testCluster) {
         if (!testCluster && privacy.epsilon() > Parameters.MAX_PRODUCTION_EPSILON) {

@@ -31,6 +31,9 @@ public record Progress(
     public static final String UNCLAIMED_REASON =
             "This cluster has not been restored, nor told that this is its first start, so its tokens may be revoked ones.";
 
+    public static final String OLD_STATE_REASON =
+            "The cluster is halted, and its tokens, settings and catalogue may be old ones.";
+
     /** Every report of a node has this many minutes while releases are long withheld. */
     public static final int MOST_MINUTES_AT_ONCE = 120;
 
@@ -104,9 +107,9 @@ public record Progress(
         return holds(hold) && !without(hold).halted();
     }
 
-    /** Whether the cluster is halted in a way that may have cost it its operators' tokens. */
+    /** Whether the cluster is halted in a way that may have cost it orders, and so new tokens and the revocations of old ones. */
     public boolean mayLackTokens() {
-        return holds(Hold.UNCLAIMED) || rolledBack() || copied();
+        return holds(Hold.UNCLAIMED) || holds(Hold.REPLACED) || rolledBack() || copied();
     }
 
     /** Whether the next minute may have been published before. */

@@ -141,6 +141,11 @@ public final class ContinuousBackup implements StoreNews, AutoCloseable {
     }
 
     @Override
+    public boolean hasCheckedStart() {
+        return controller.hasCheckedStart();
+    }
+
+    @Override
     public void requireDaysIn(StoreAddress next, List<Day> days) {
         move.requireDaysIn(next, days);
     }

@@ -2,8 +2,8 @@ package hushcount.server.backup.continuous;
 
 import hushcount.formats.Minutes;
 import hushcount.server.bucket.Bucket;
-import hushcount.server.control.orders.StoreHistory;
-import hushcount.server.control.orders.StoreHistory.Departure;
+import hushcount.server.control.orders.SettingsHistory;
+import hushcount.server.control.orders.SettingsHistory.Departure;
 import hushcount.server.control.state.ControllerState;
 import hushcount.server.control.state.ControllerState.AuditEntry;
 import hushcount.server.settings.StoreSettings;
@@ -56,7 +56,7 @@ final class FormerStores {
     boolean takeLeave(ControllerState state) {
         if (!state.audit().equals(auditRead)) {
             auditRead = state.audit();
-            departures = StoreHistory.departuresIn(auditRead, firstStore);
+            departures = SettingsHistory.departuresIn(auditRead, firstStore);
         }
         StoreSettings present = state.schedule().store();
         boolean allAnswered = true;

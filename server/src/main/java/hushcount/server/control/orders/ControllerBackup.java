@@ -192,17 +192,18 @@ public record ControllerBackup(
                 .filter(node -> state.topology().roster().node(node).isEmpty());
         Policy merged = old.withRemoved(
                 Stream.concat(old.removed().stream(), stillGone).distinct().toList());
-        // The store may have the only copy of days that the backup's cluster had fetched back.
-        Settings restored =
-                settings.store() == null && state.schedule().days().stream().anyMatch(Day::offloaded)
-                        ? settings.withStore(old.settings().store())
-                        : settings;
         if (!settingsChanged.isAfter(old.settingsChanged())) {
             return merged;
         }
+        Settings amended = SettingsHistory.amendedSince(this, state);
+        // The store may have the only copy of days that the backup's cluster had fetched back.
+        Settings restored =
+                amended.store() == null && state.schedule().days().stream().anyMatch(Day::offloaded)
+                        ? amended.withStore(old.settings().store())
+                        : amended;
         Policy newer = merged.with(
                 restored.withLateness(state.topology().roster().level().admitted(restored.lateness())),
-                settingsChanged);
+                amended.equals(settings) ? settingsChanged : settingsChanged.plusMillis(1));
         FormerRetention former = Objects.requireNonNullElse(formerRetention, Retention.unknownBefore(settingsChanged));
         return former.equals(FormerRetention.NONE) ? newer : newer.with(former);
     }
