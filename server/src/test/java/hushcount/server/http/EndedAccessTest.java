@@ -1,5 +1,6 @@
 package hushcount.server.http;
 
+import java.util.List;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -34,6 +35,19 @@ class EndedAccessTest extends WithStagedNode {
         node.controller.published = StagedController.LATEST + 1;
         node.controller.announce();
         assertThatThrownBy(lines::next).isInstanceOf(UncheckedIOException.class);
+    }
+
+    @Test
+    void noTokenReadsWhileARollbackMayHaveUndoneItsRevocation() throws Exception {
+        List<String> paths = List.of("/v1/top?minute=2026-03-06T05:00:00Z", "/v1/privacy?day=2026-03-06");
+        for (String path : paths) {
+            assertThat(node.get(path).status()).isEqualTo(200);
+        }
+        node.controller.lostThrough = StagedController.LATEST + 5;
+        node.controller.announce();
+        for (String path : paths) {
+            assertThat(node.get(path).refusal()).startsWith("503").contains("may be old ones");
+        }
     }
 
     @Test
