@@ -1,5 +1,6 @@
 package hushcount.cli.admin;
 
+import java.util.LinkedHashSet;
 import static hushcount.cli.admin.DayFolder.nameOf;
 
 import hushcount.cli.admin.DayFolder.Checksum;
@@ -35,7 +36,7 @@ record Backup(BackupPlace place, BackupFolder backups, Api api) {
         void writeTo(OutputStream out) throws IOException;
     }
 
-    /** With no day chosen, takes every closed day. */
+    /** With no day chosen, takes every closed day, and checks those that only the folder still has. */
     void run(List<LocalDate> chosen) throws IOException {
         try (Closeable _ = backups.lock()) {
             DayBackups.Contents contents = backups.contents(api);
@@ -53,7 +54,9 @@ record Backup(BackupPlace place, BackupFolder backups, Api api) {
                 parts.attempt(catalogue, () -> replaceCatalogue(catalogue, contents));
             }
             boolean changed = false;
-            for (LocalDate day : chosen.isEmpty() ? contents.days() : chosen) {
+            Set<LocalDate> all = new LinkedHashSet<>(contents.days());
+            all.addAll(place.days());
+            for (LocalDate day : chosen.isEmpty() ? all : chosen) {
                 changed |= parts.attemptIfNeeded(day, () -> update(day, contents, !chosen.isEmpty()));
             }
             parts.requireAll();
@@ -92,7 +95,7 @@ record Backup(BackupPlace place, BackupFolder backups, Api api) {
     private boolean update(LocalDate day, DayBackups.Contents contents, boolean named) throws IOException {
         String releases = contents.releasesByDay().get(day);
         if (releases == null) {
-            throw new Failure("it is not a closed day of this cluster");
+            return checkLastCopy(day, named);
         }
         if (!named && place.seemsToHold(day, contents)) {
             return false;
@@ -102,6 +105,18 @@ record Backup(BackupPlace place, BackupFolder backups, Api api) {
         boolean changed = update(unchecked ? folder.secondCopy() : folder, contents, releases);
         place.checkIn();
         return changed;
+    }
+
+    private boolean checkLastCopy(LocalDate day, boolean named) throws IOException {
+        if (!place.days().contains(day)) {
+            throw new Failure("it is not a closed day of this cluster");
+        }
+        if (!named && place.seemsWhole(day)) {
+            return false;
+        }
+        boolean mended = place.checkOut(day).mendFromParity();
+        place.checkIn();
+        return mended;
     }
 
     private boolean update(DayFolder folder, DayBackups.Contents contents, String releases) throws IOException {

@@ -1,5 +1,6 @@
 package hushcount.cli.admin;
 
+import java.util.Optional;
 import hushcount.server.admin.CatalogueShelf;
 import hushcount.server.admin.DayBackups;
 import hushcount.server.backup.continuous.Checkpoint;
@@ -44,6 +45,10 @@ final class BackupBucket implements BackupPlace {
         return address;
     }
 
+    boolean isEmpty() throws IOException {
+        return DayBackups.namesIn(bucket).isEmpty() && checkpoints().isEmpty();
+    }
+
     @Override
     public String argument() {
         return "'" + address + "'";
@@ -72,21 +77,29 @@ final class BackupBucket implements BackupPlace {
                 .toList();
     }
 
-    /** The store checks its own objects, and reading them all each night would cost more than the backup. */
     @Override
     public boolean seemsToHold(LocalDate day, DayBackups.Contents contents) throws IOException {
+        return manifestOfWhole(day)
+                .filter(manifest -> manifest.releases().equals(contents.releasesByDay().get(day))
+                        && IntStream.range(0, contents.counterShardsOf(day))
+                                .allMatch(shard -> manifest.files().containsKey(day + "." + shard)
+                                        || contents.givenUpShardsOf(day).contains(shard)))
+                .isPresent();
+    }
+
+    @Override
+    public boolean seemsWhole(LocalDate day) throws IOException {
+        return manifestOfWhole(day).isPresent();
+    }
+
+    /** By the sizes alone. The store checks its own objects, and reading them all each night would cost more than the backup. */
+    private Optional<DayFolder.Manifest> manifestOfWhole(LocalDate day) throws IOException {
         if (!sizes.containsKey(day + "/" + DayFolder.MANIFEST)) {
-            return false;
+            return Optional.empty();
         }
         download(day + "/" + DayFolder.MANIFEST);
-        DayFolder.Manifest manifest = folder().folder(day).manifest().orElseThrow();
-        return manifest.releases().equals(contents.releasesByDay().get(day))
-                && IntStream.range(0, contents.counterShardsOf(day))
-                        .allMatch(shard -> manifest.files().containsKey(day + "." + shard)
-                                || contents.givenUpShardsOf(day).contains(shard))
-                && manifest.files().entrySet().stream()
-                        .allMatch(file -> sizes.getOrDefault(day + "/" + file.getKey(), -1L)
-                                == file.getValue().bytes());
+        return folder().folder(day).manifest().filter(manifest -> manifest.files().entrySet().stream()
+                .allMatch(file -> sizes.getOrDefault(day + "/" + file.getKey(), -1L) == file.getValue().bytes()));
     }
 
     @Override

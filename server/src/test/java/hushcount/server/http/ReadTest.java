@@ -113,6 +113,7 @@ class ReadTest extends WithStagedNode {
         node.controller.lostThrough = 0;
         node.controller.firstRetainedDay = 0;
         node.controller.published = FIRST - 1;
+        node.controller.announce();
         assertThat(node.get("/v1/releases/latest").status()).isEqualTo(404);
     }
 

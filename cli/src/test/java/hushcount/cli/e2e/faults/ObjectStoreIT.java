@@ -477,6 +477,21 @@ class ObjectStoreIT {
     }
 
     @Test
+    void aRecoveryFromABackupByHandTakesTheRestFromTheStore() throws IOException {
+        try (Drill drill = start(1, "")) {
+            drill.run("admin", "backup", "by-hand").ok();
+            drill.playMinute();
+            awaitBackup(drill);
+
+            loseEveryMachine(drill);
+            String confirm = "--confirm=restore,abandon-day,give-up-days,take-over-store";
+            drill.run("admin", "recover", "--backup", "by-hand", confirm).failsWith("may hold more");
+            operator(drill, "recover", "--backup", "by-hand", confirm).ok();
+            drill.assertUnchanged();
+        }
+    }
+
+    @Test
     void noRecoveryAndNoRevocationEndsWellWhileNothingIsBackedUp() throws IOException {
         try (Drill drill = start(1, "")) {
             drill.playMinute();
