@@ -11,6 +11,8 @@ public final class Refusal extends RuntimeException {
     public enum Type {
         NOT_PUBLISHED_YET(404),
         BEFORE_THE_CLUSTER(404),
+        /** The day is before the cluster too, but an import can still bring it in. */
+        MAY_BE_IMPORTED(404),
         /** The minute was abandoned or lost. */
         NO_RELEASE(404),
         PAST_RETENTION(410),
