@@ -80,7 +80,7 @@ class WithholdingIT {
         assertHalted(lost);
         drill.assertTakesNoEvents();
         assertThat(drill.run("status").ok()).contains("WITHHELD", ROLLED_BACK, "admin abandon-day");
-        drill.assertUnchanged(START, MIDNIGHT);
+        assertThat(drill.readStatus(START)).as("with a token that may have been revoked").isEqualTo(503);
         drill.abandonToday();
         assertThat(drill.readStatus(lost)).isEqualTo(404);
         drill.assertUnchanged(START, MIDNIGHT);
@@ -275,7 +275,7 @@ class WithholdingIT {
         drill.restartAll(
                 _ -> drill.run("admin", "declare-controller-lost", folder).ok());
         assertHalted(MIDNIGHT.plus(ofMinutes(1)));
-        drill.assertUnchanged();
+        assertThat(drill.readStatus(START)).isEqualTo(503);
 
         if (!oneReturns) {
             drill.join("replace", "n2");
@@ -326,7 +326,7 @@ class WithholdingIT {
                         .failsWith("holds no sound copy"));
         goOnFrom(survivor);
         assertHalted(MIDNIGHT.plus(ofMinutes(1)));
-        drill.assertUnchanged();
+        assertThat(drill.readStatus(START)).isEqualTo(503);
         drill.abandonToday();
         drill.playUntilSettled(3);
         survivor.kill();
@@ -354,6 +354,7 @@ class WithholdingIT {
         Files.move(Directories.list(former).getFirst(), present);
         goOnFrom(whole);
         drill.awaitWithheld(ROLLED_BACK);
+        drill.await("the abandonment", () -> drill.run("admin", "abandon-day").out().contains("is abandoned"));
         drill.assertUnchanged();
     }
 
