@@ -71,7 +71,7 @@ class RestoredEditionsIT {
             drill.awaitWithheld("are copies");
             drill.pushClock(drill.now().plus(ofHours(1)));
             Path feed = Files.writeString(work.resolve("feed.csv"), "track,album\nt4,Fourth\n");
-            drill.run("admin", "catalogue", "update", feed).failsWith("no change of the catalogue");
+            drill.run("admin", "catalogue", "store", feed).failsWith("no change of the catalogue");
             drill.run("admin", "abandon-day").ok();
             addToCatalogue(drill, "t4,Fourth");
 
