@@ -1,6 +1,5 @@
 package hushcount.server.control;
 
-import hushcount.server.control.witness.StoreScouts;
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
 import hushcount.privacy.DayPlan;
@@ -48,6 +47,7 @@ import hushcount.server.control.status.ShrunkGroups;
 import hushcount.server.control.witness.MarkWait;
 import hushcount.server.control.witness.OutsideWitness;
 import hushcount.server.control.witness.StoreCheck;
+import hushcount.server.control.witness.StoreScouts;
 import hushcount.server.counter.copy.DayOrigins;
 import hushcount.server.counter.query.CounterReader;
 import hushcount.server.peer.Peers;
@@ -279,7 +279,9 @@ final class ControllerLeader {
                 overdue()
                         ? waitsForStore()
                                 .filter(_ -> !state().progress().halted())
-                                .map(failure -> isReplaced() ? diagnosis.withheldAsReplaced() : diagnosis.withheldForStore(failure))
+                                .map(failure -> isReplaced()
+                                        ? diagnosis.withheldAsReplaced()
+                                        : diagnosis.withheldForStore(failure))
                                 .orElseGet(() -> diagnosis.withheld(salts.replacedSeed()))
                         : clockWatch.withheld(state(), steadyMillis()),
                 diagnosis.nodes(),

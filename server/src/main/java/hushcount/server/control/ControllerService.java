@@ -1,7 +1,5 @@
 package hushcount.server.control;
 
-import hushcount.server.control.orders.HaltRules;
-import hushcount.server.control.witness.MarkWait;
 import hushcount.env.Environment;
 import hushcount.env.Urgency;
 import hushcount.formats.Json;
@@ -14,6 +12,7 @@ import hushcount.server.control.link.RosterKeeper;
 import hushcount.server.control.link.RosterOffers;
 import hushcount.server.control.orders.Administration;
 import hushcount.server.control.orders.Auditing;
+import hushcount.server.control.orders.HaltRules;
 import hushcount.server.control.orders.LeaseBook;
 import hushcount.server.control.orders.OrderEnvelope;
 import hushcount.server.control.orders.Protocol;
@@ -28,6 +27,7 @@ import hushcount.server.control.salt.SaltKeeper;
 import hushcount.server.control.state.ControllerCopies;
 import hushcount.server.control.state.ControllerMachine;
 import hushcount.server.control.state.ControllerState;
+import hushcount.server.control.witness.MarkWait;
 import hushcount.server.control.witness.OutsideWitness;
 import hushcount.server.counter.query.CounterReader;
 import hushcount.server.peer.PeerMethod;
@@ -398,7 +398,9 @@ public final class ControllerService implements AutoCloseable {
 
     private CompletableFuture<byte[]> store(Protocol.NewCatalogue order) {
         return ask(leader -> leader.carryOut(
-                order.operator(), OrderEnvelope.of(order), admin -> rulesFor(admin).store(order)));
+                order.operator(),
+                OrderEnvelope.of(order),
+                admin -> rulesFor(admin).store(order)));
     }
 
     private CompletableFuture<byte[]> audit(ControllerState.AuditEntry entry) {

@@ -165,7 +165,8 @@ final class Tokens {
             throw new Refusal(503, Progress.UNCLAIMED_REASON);
         }
         if (bearer.equals(OWNER) || (progress.mayLackTokens() && lane.role() == Role.ANALYST)) {
-            throw new Refusal(503, Progress.OLD_STATE_REASON + " Nothing is read until an operator has ended the halt.");
+            throw new Refusal(
+                    503, Progress.OLD_STATE_REASON + " Nothing is read until an operator has ended the halt.");
         }
     }
 

@@ -1,8 +1,5 @@
 package hushcount.server.control;
 
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
-import hushcount.server.control.witness.MarkWait;
 import static hushcount.server.control.PaperCluster.FIRST_MINUTE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -26,6 +23,7 @@ import hushcount.server.control.state.ControllerMachine;
 import hushcount.server.control.state.ControllerState;
 import hushcount.server.control.state.ViewPatch;
 import hushcount.server.control.witness.Generations;
+import hushcount.server.control.witness.MarkWait;
 import hushcount.server.control.witness.Witness;
 import hushcount.server.identity.Genesis;
 import hushcount.server.identity.NodeDirectory;
@@ -58,6 +56,8 @@ import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;

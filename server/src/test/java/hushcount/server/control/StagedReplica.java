@@ -1,11 +1,11 @@
 package hushcount.server.control;
 
-import java.util.ArrayList;
 import hushcount.server.control.state.ControllerMachine;
 import hushcount.server.raft.Continuity;
 import hushcount.server.raft.Replica;
 import hushcount.server.raft.ReplicaStatus;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;

@@ -2,14 +2,14 @@ package hushcount.server.backup.continuous;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.List;
-import hushcount.server.control.witness.MarkWait;
 import hushcount.server.admin.DayBackups;
 import hushcount.server.bucket.Bucket;
+import hushcount.server.control.witness.MarkWait;
 import hushcount.server.view.StoreWriter;
 import hushcount.server.view.View;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Matcher;
@@ -106,7 +106,11 @@ final class FolderClaim {
         // At level 4 a cluster had no name as a writer, and went by the label.
         StoreWriter own = view.schedule().writer();
         int held = holder.map(StoreWriter::generation).orElse(0);
-        boolean isFree = holder.isEmpty() && (own == null || !hasHadWriter(bucket) || marks.isNewestByWriterOf(view, bucket) || hasDayCountedBy(view, bucket));
+        boolean isFree = holder.isEmpty()
+                && (own == null
+                        || !hasHadWriter(bucket)
+                        || marks.isNewestByWriterOf(view, bucket)
+                        || hasDayCountedBy(view, bucket));
         if (!isFree && (own == null || own.generation() <= held)) {
             throw new TakenException(held, claims.stream().anyMatch(earlier -> isOwn(Optional.of(earlier), view)));
         }

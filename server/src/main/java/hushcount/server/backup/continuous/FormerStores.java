@@ -44,7 +44,12 @@ final class FormerStores {
     private List<AuditEntry> auditRead = List.of();
     private List<Departure> departures = List.of();
 
-    FormerStores(@Nullable StoreSettings firstStore, Bucket.Opener buckets, FolderClaim claim, ReleaseMarks marks, Farewell farewell) {
+    FormerStores(
+            @Nullable StoreSettings firstStore,
+            Bucket.Opener buckets,
+            FolderClaim claim,
+            ReleaseMarks marks,
+            Farewell farewell) {
         this.firstStore = firstStore;
         this.buckets = buckets;
         this.claim = claim;

@@ -1,19 +1,19 @@
 package hushcount.server.backup.continuous;
 
-import hushcount.server.view.Publication;
-import java.util.Optional;
 import hushcount.server.backup.continuous.FolderClaim.Standing;
-import hushcount.server.settings.StoreAddress;
-import hushcount.server.view.StoreWriter;
-import org.jspecify.annotations.Nullable;
 import hushcount.server.bucket.Bucket;
 import hushcount.server.control.witness.MarkWait;
+import hushcount.server.settings.StoreAddress;
+import hushcount.server.view.Publication;
+import hushcount.server.view.StoreWriter;
 import hushcount.server.view.View;
 import java.io.IOException;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Leaves an agreed release's mark in the store, which the release waits for. Only a rehearsal goes on without one. It takes three round

@@ -4,14 +4,14 @@ import hushcount.env.Environment;
 import hushcount.formats.Minutes;
 import hushcount.server.admin.Refusal;
 import hushcount.server.bucket.Bucket;
+import hushcount.server.control.orders.StoreOrders;
 import hushcount.server.settings.StoreAddress;
 import hushcount.server.view.Day;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.Objects;
-import hushcount.server.control.orders.StoreOrders;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -77,8 +77,8 @@ final class StoreMove {
             }
             return Optional.empty();
         } catch (IOException e) {
-            return Optional.of(
-                    "The new store.url must answer and be this cluster's, since releases will wait for it: " + e.getMessage() + ".");
+            return Optional.of("The new store.url must answer and be this cluster's, since releases will wait for it: "
+                    + e.getMessage() + ".");
         }
     }
 }

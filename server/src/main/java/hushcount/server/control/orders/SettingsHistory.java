@@ -1,16 +1,16 @@
 package hushcount.server.control.orders;
 
-import java.util.Objects;
-import hushcount.server.settings.Settings;
-import hushcount.server.control.state.ControllerState;
 import hushcount.formats.Json;
 import hushcount.formats.Minutes;
+import hushcount.server.control.state.ControllerState;
 import hushcount.server.control.state.ControllerState.AuditEntry;
+import hushcount.server.settings.Settings;
 import hushcount.server.settings.StoreAddress;
 import hushcount.server.settings.StoreSettings;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -20,7 +20,7 @@ public final class SettingsHistory {
     private static final String NEW_STORE = " for its store";
     private static final String SMALLER_EPSILON = " for its epsilon";
 
-    /** @param minute in which the settings last ceased to name the store */
+    /** The minute in which the settings last ceased to name a store. */
     public record Departure(StoreAddress store, int minute) {}
 
     private SettingsHistory() {}
@@ -41,16 +41,20 @@ public final class SettingsHistory {
         Settings own = state.policy().settings();
         Settings merged = backup.settings();
         for (AuditEntry entry : state.audit()) {
-            if (hasSettings(entry) && !entry.time().isBefore(backup.taken()) && !backup.audit().contains(entry)) {
+            if (hasSettings(entry)
+                    && !entry.time().isBefore(backup.taken())
+                    && !backup.audit().contains(entry)) {
                 String parts = entry.action().substring(endOfSettingsIn(entry));
                 merged = parts.contains(NEW_STORE) ? merged.withStore(own.store()) : merged;
-                merged = parts.contains(SMALLER_EPSILON) ? merged.withEpsilonOfAtMost(own.privacy().epsilon()) : merged;
+                merged = parts.contains(SMALLER_EPSILON)
+                        ? merged.withEpsilonOfAtMost(own.privacy().epsilon())
+                        : merged;
             }
         }
         return merged;
     }
 
-    /** @param first that of the settings with which the cluster was created */
+    /** The stores that the settings have left, if the cluster was created with {@code first}. */
     public static List<Departure> departuresIn(List<AuditEntry> audit, @Nullable StoreSettings first) {
         Map<StoreAddress, Departure> departures = new LinkedHashMap<>();
         StoreAddress before = first == null ? null : first.address();

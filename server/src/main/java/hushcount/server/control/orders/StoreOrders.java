@@ -1,6 +1,5 @@
 package hushcount.server.control.orders;
 
-import hushcount.server.view.Progress;
 import hushcount.formats.Minutes;
 import hushcount.server.admin.NodeReport;
 import hushcount.server.admin.Refusal;
@@ -13,6 +12,7 @@ import hushcount.server.settings.StoreAddress;
 import hushcount.server.settings.StoreSettings;
 import hushcount.server.view.Day;
 import hushcount.server.view.LostDays;
+import hushcount.server.view.Progress;
 import hushcount.server.view.Schedule;
 import hushcount.server.view.StoreWriter;
 import java.util.List;

@@ -1,6 +1,5 @@
 package hushcount.server.control.witness;
 
-import java.io.IOException;
 import hushcount.env.Clock;
 import hushcount.rpc.RpcException;
 import hushcount.server.settings.StoreAddress;
@@ -8,6 +7,7 @@ import hushcount.server.settings.StoreSettings;
 import hushcount.server.view.Publication;
 import hushcount.server.view.StoreWriter;
 import hushcount.server.view.View;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -31,7 +31,8 @@ public final class MarkWait {
     }
 
     public static final class ReplacedException extends IOException {
-        public static final String REASON = "another run of this cluster has taken its folder over, so this one must stop";
+        public static final String REASON =
+                "another run of this cluster has taken its folder over, so this one must stop";
         private static final long serialVersionUID = 1;
 
         public ReplacedException() {

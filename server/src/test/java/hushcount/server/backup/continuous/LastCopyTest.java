@@ -1,6 +1,5 @@
 package hushcount.server.backup.continuous;
 
-import hushcount.server.view.Publication;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -14,6 +13,7 @@ import hushcount.server.control.release.Retention;
 import hushcount.server.control.state.ControllerState;
 import hushcount.server.identity.Genesis;
 import hushcount.server.view.Day;
+import hushcount.server.view.Publication;
 import hushcount.server.view.Schedule;
 import hushcount.server.view.View;
 import java.io.IOException;
@@ -130,7 +130,9 @@ class LastCopyTest {
     private void moveStore() throws IOException {
         MemoryBucket copy = new MemoryBucket();
         copy.objects.putAll(bucket.objects);
-        copy.namesWith((random.nextBoolean() ? "" : "counts/") + Minutes.formatDay(Minutes.day(now) - random.nextInt(4))).forEach(copy.objects::remove);
+        copy.namesWith((random.nextBoolean() ? "" : "counts/")
+                        + Minutes.formatDay(Minutes.day(now) - random.nextInt(4)))
+                .forEach(copy.objects::remove);
         Schedule schedule = live.view().schedule();
         List<Day> offloaded = schedule.days().stream()
                 .filter(day -> day.offloaded() && day.number() >= schedule.firstRetainedDay())

@@ -94,7 +94,9 @@ class OneBudgetTest {
         }
         folders.values().forEach(MemoryBucket::heal);
         for (int minute = 0; minute < 3; minute++) {
-            assertThat(run.publish()).as("a cluster that was not put back goes on").isTrue();
+            assertThat(run.publish())
+                    .as("a cluster that was not put back goes on")
+                    .isTrue();
         }
         for (ControllerState snapshot : snapshots) {
             Run putBack = new Run(snapshot);
@@ -167,10 +169,13 @@ class OneBudgetTest {
         }
 
         private Run(ControllerState from, Genesis of) {
-            state = new StoreOrders(from, new NodeReports()).nameWriter(() -> random).orElse(from);
+            state = new StoreOrders(from, new NodeReports())
+                    .nameWriter(() -> random)
+                    .orElse(from);
             claim = new FolderClaim(of.clusterId(), marks);
             marker = new ReleaseMarker(Runnable::run, OneBudgetTest.this::folderAt, claim, marks);
-            formerStores = new FormerStores(of.settings().store(), OneBudgetTest.this::folderAt, claim, marks, (_, _) -> {});
+            formerStores =
+                    new FormerStores(of.settings().store(), OneBudgetTest.this::folderAt, claim, marks, (_, _) -> {});
         }
 
         MemoryBucket folder() {
@@ -224,7 +229,8 @@ class OneBudgetTest {
                     .decide(request);
             state = decision.action() == null
                     ? decision.next()
-                    : decision.next().withAction(new AuditEntry(Instant.ofEpochMilli(millis), "root", decision.action()));
+                    : decision.next()
+                            .withAction(new AuditEntry(Instant.ofEpochMilli(millis), "root", decision.action()));
         }
     }
 }

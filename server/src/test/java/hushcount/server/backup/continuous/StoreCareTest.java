@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import hushcount.env.Environment;
 import hushcount.fixtures.Eventually;
 import hushcount.formats.Minutes;
 import hushcount.server.admin.AdminRequest;

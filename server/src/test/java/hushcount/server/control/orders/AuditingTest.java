@@ -1,8 +1,5 @@
 package hushcount.server.control.orders;
 
-import java.util.List;
-import java.util.Map;
-import hushcount.server.view.Incident;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -14,10 +11,13 @@ import hushcount.server.control.state.ControllerState.AuditEntry;
 import hushcount.server.identity.NodeDirectory;
 import hushcount.server.identity.Role;
 import hushcount.server.identity.Token;
+import hushcount.server.view.Incident;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;

@@ -165,7 +165,9 @@ class HaltRulesTest {
     }
 
     private void change(UnaryOperator<Settings> edit) {
-        if (give("root", new AdminRequest.ApplyConfig(edit.apply(cluster.state.policy().settings())))) {
+        if (give(
+                "root",
+                new AdminRequest.ApplyConfig(edit.apply(cluster.state.policy().settings())))) {
             settings = edit.apply(settings);
         }
     }
