@@ -20,6 +20,7 @@ import hushcount.server.control.orders.Protocol.Order;
 import hushcount.server.control.orders.StoreOrders;
 import hushcount.server.control.orders.SurvivorCheck;
 import hushcount.server.control.plan.KnownKeysDrafter;
+import hushcount.server.control.reports.CounterRoom;
 import hushcount.server.control.reports.Heartbeat;
 import hushcount.server.control.reports.HeartbeatInbox;
 import hushcount.server.control.reports.NodeReports;
@@ -38,6 +39,7 @@ import hushcount.server.raft.ReplicaStatus;
 import hushcount.server.settings.Settings;
 import hushcount.server.view.ClusterClock;
 import hushcount.server.view.Roster;
+import hushcount.server.view.RowAllowance;
 import hushcount.server.view.TestClock;
 import hushcount.server.view.Worker;
 import hushcount.wire.ByteReader;
@@ -110,6 +112,7 @@ public final class ControllerService implements AutoCloseable {
     /** The last term in which this node led, and had asked the witnesses. */
     private volatile long tenureTerm;
 
+    private volatile RowAllowance rowAllowance = RowAllowance.UNKNOWN;
     private long followedRoster;
     private final StuckWarnings warnings = new StuckWarnings();
 
@@ -224,8 +227,9 @@ public final class ControllerService implements AutoCloseable {
                 heartbeats.add(Json.read(in.readBytes(), Heartbeat.class));
             }
             worker.wake();
-            return CompletableFuture.completedFuture(
-                    new ByteWriter().writeLong(leader.status().term()).toByteArray());
+            return CompletableFuture.completedFuture(rowAllowance
+                    .writeTo(new ByteWriter().writeLong(leader.status().term()))
+                    .toByteArray());
         });
     }
 
@@ -463,6 +467,7 @@ public final class ControllerService implements AutoCloseable {
             }
         }
         leadership = null;
+        rowAllowance = RowAllowance.UNKNOWN;
         heartbeats.takeAll();
         for (Question question = questions.poll(); question != null; question = questions.poll()) {
             question.answer().completeExceptionally(notLeading());
@@ -524,6 +529,10 @@ public final class ControllerService implements AutoCloseable {
         List<Heartbeat> heard = heartbeats.takeAll();
         offers.note(heard);
         current.step(heard);
+        ControllerState state = machine.state();
+        if (state != null && !heard.isEmpty()) {
+            rowAllowance = CounterRoom.allowance(state.topology(), nodeReports);
+        }
         Question question = questions.poll();
         if (question != null) {
             try {
