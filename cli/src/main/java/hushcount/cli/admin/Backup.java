@@ -1,6 +1,5 @@
 package hushcount.cli.admin;
 
-import java.util.LinkedHashSet;
 import static hushcount.cli.admin.DayFolder.nameOf;
 
 import hushcount.cli.admin.DayFolder.Checksum;
@@ -18,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

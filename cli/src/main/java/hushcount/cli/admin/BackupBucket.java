@@ -1,6 +1,5 @@
 package hushcount.cli.admin;
 
-import java.util.Optional;
 import hushcount.server.admin.CatalogueShelf;
 import hushcount.server.admin.DayBackups;
 import hushcount.server.backup.continuous.Checkpoint;
@@ -21,6 +20,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -80,10 +80,11 @@ final class BackupBucket implements BackupPlace {
     @Override
     public boolean seemsToHold(LocalDate day, DayBackups.Contents contents) throws IOException {
         return manifestOfWhole(day)
-                .filter(manifest -> manifest.releases().equals(contents.releasesByDay().get(day))
-                        && IntStream.range(0, contents.counterShardsOf(day))
-                                .allMatch(shard -> manifest.files().containsKey(day + "." + shard)
-                                        || contents.givenUpShardsOf(day).contains(shard)))
+                .filter(manifest ->
+                        manifest.releases().equals(contents.releasesByDay().get(day))
+                                && IntStream.range(0, contents.counterShardsOf(day))
+                                        .allMatch(shard -> manifest.files().containsKey(day + "." + shard)
+                                                || contents.givenUpShardsOf(day).contains(shard)))
                 .isPresent();
     }
 
@@ -98,8 +99,11 @@ final class BackupBucket implements BackupPlace {
             return Optional.empty();
         }
         download(day + "/" + DayFolder.MANIFEST);
-        return folder().folder(day).manifest().filter(manifest -> manifest.files().entrySet().stream()
-                .allMatch(file -> sizes.getOrDefault(day + "/" + file.getKey(), -1L) == file.getValue().bytes()));
+        return folder().folder(day)
+                .manifest()
+                .filter(manifest -> manifest.files().entrySet().stream()
+                        .allMatch(file -> sizes.getOrDefault(day + "/" + file.getKey(), -1L)
+                                == file.getValue().bytes()));
     }
 
     @Override

@@ -1,7 +1,5 @@
 package hushcount.cli.admin;
 
-import java.util.Objects;
-import java.util.stream.Collectors;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import hushcount.cli.api.Failure;
 import hushcount.cli.setup.PrivateFiles;
@@ -13,7 +11,9 @@ import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
 import org.jspecify.annotations.Nullable;
@@ -93,7 +93,10 @@ record DayFolder(LocalDate day, Path path) {
                 .map(path::resolve)
                 .filter(other -> !other.equals(file))
                 .toList();
-        Parity.write(others, Objects.requireNonNull(manifest.files().get(nameOf(file))).bytes(), out);
+        Parity.write(
+                others,
+                Objects.requireNonNull(manifest.files().get(nameOf(file))).bytes(),
+                out);
     }
 
     /** For a day that the cluster can no longer send. Returns whether a file was damaged, and fails if that cannot be mended. */

@@ -1,6 +1,5 @@
 package hushcount.cli.admin;
 
-import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import hushcount.cli.admin.WayOut.Name;
@@ -27,6 +26,7 @@ import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -115,7 +115,9 @@ final class RecoverCommand implements Callable<Integer> {
                             ? List.of(ways.restore(unrestored, false))
                             : ways.from(trouble, status, unrestored));
             System.out.println("\n" + account(trouble, status));
-            if (backup == null && stores.isEmpty() && (trouble.kind() == Kind.ROLLED_BACK || trouble.kind() == Kind.COPIED)) {
+            if (backup == null
+                    && stores.isEmpty()
+                    && (trouble.kind() == Kind.ROLLED_BACK || trouble.kind() == Kind.COPIED)) {
                 System.out.println(
                         "The settings, tokens and catalogue may be old ones. If there is a backup, name it with --backup. If not, repeat revocations and any lowering of epsilon now, and other changes as soon as the halt has ended.");
             }

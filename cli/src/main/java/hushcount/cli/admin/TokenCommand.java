@@ -93,7 +93,9 @@ final class TokenCommand {
         String secret = Token.newSecret();
         Instant expires = life == null ? null : Instant.now().plus(life).truncatedTo(ChronoUnit.SECONDS);
         Token token = Token.of(name, role, secret).expiringAt(expires).granted(grant);
-        key.give(new AdminRequest.CreateToken(group == null ? token : group.receive(token, whereFrom)), admin.connection);
+        key.give(
+                new AdminRequest.CreateToken(group == null ? token : group.receive(token, whereFrom)),
+                admin.connection);
         System.out.println(
                 group == null
                         ? secret

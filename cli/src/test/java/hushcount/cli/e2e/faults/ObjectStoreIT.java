@@ -360,7 +360,9 @@ class ObjectStoreIT {
             store.bucket.put("writers/000000001.0123456789abcdef", new byte[0]);
             drill.setClock(drill.now().plus(ofMinutes(1)));
             drill.awaitWithheld("has been replaced");
-            drill.awaitStatus("the halt", status -> status.withheld() != null && status.withheld().halted());
+            drill.awaitStatus(
+                    "the halt",
+                    status -> status.withheld() != null && status.withheld().halted());
             drill.assertTakesNoEvents();
             operator(drill, "recover", "--confirm=restore,abandon-day,give-up-days,take-over-store")
                     .failsWith("has been replaced");

@@ -80,7 +80,9 @@ class WithholdingIT {
         assertHalted(lost);
         drill.assertTakesNoEvents();
         assertThat(drill.run("status").ok()).contains("WITHHELD", ROLLED_BACK, "admin abandon-day");
-        assertThat(drill.readStatus(START)).as("with a token that may have been revoked").isEqualTo(503);
+        assertThat(drill.readStatus(START))
+                .as("with a token that may have been revoked")
+                .isEqualTo(503);
         drill.abandonToday();
         assertThat(drill.readStatus(lost)).isEqualTo(404);
         drill.assertUnchanged(START, MIDNIGHT);
@@ -358,7 +360,8 @@ class WithholdingIT {
         Files.move(Directories.list(former).getFirst(), present);
         goOnFrom(whole);
         drill.awaitWithheld(ROLLED_BACK);
-        drill.await("the abandonment", () -> drill.run("admin", "abandon-day").out().contains("is abandoned"));
+        drill.await(
+                "the abandonment", () -> drill.run("admin", "abandon-day").out().contains("is abandoned"));
         drill.assertUnchanged();
     }
 
