@@ -84,7 +84,7 @@ final class ImportCommand implements Callable<Integer> {
             names = "--accept",
             paramLabel = "DAY",
             split = ",",
-            description = "Import this day although it has no events, or many invalid records.")
+            description = "Import this day although it has no events, far fewer than the next or last, or many invalid records.")
     List<LocalDate> accepted = List.of();
 
     @Mixin
@@ -107,8 +107,6 @@ final class ImportCommand implements Callable<Integer> {
         if (from.isAfter(to)) {
             throw Failure.misuse("--from is after --to");
         }
-        ImportInput input = new ImportInput(
-                files, leftOut, store -> new S3Bucket(store, new StoreCredentials(System::getenv, null)));
         Api cluster = admin.connection.api(Role.OPERATOR);
         Genesis genesis = new ClusterDirectory(dir).template().genesis();
         if (!genesis.clusterId().equals(BackupFolder.contentsOf(cluster).cluster())) {
@@ -116,6 +114,8 @@ final class ImportCommand implements Callable<Integer> {
         }
         ImportOutlook outlook =
                 Json.MAPPER.treeToValue(cluster.admin(new AdminRequest.CheckImport(from, to)), ImportOutlook.class);
+        ImportInput input = new ImportInput(
+                files, leftOut, days(), store -> new S3Bucket(store, new StoreCredentials(System::getenv, null)));
         ImportRecord record = new ImportRecord(
                 new ClusterDirectory(dir).admin(), outlook.settings().store() != null);
         record.requireNoneOf(days().stream()

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -32,7 +33,7 @@ final class ImportInput implements PastEvents.Input {
     private final Map<String, BucketFiles> objects = new LinkedHashMap<>();
 
     /** @param leftOut patterns of files that are neither read nor missed */
-    ImportInput(List<String> sources, List<String> leftOut, Bucket.Opener buckets) throws IOException {
+    ImportInput(List<String> sources, List<String> leftOut, List<LocalDate> days, Bucket.Opener buckets) throws IOException {
         isLeftOut = leftOut.stream().map(LakeLayout::partsMatcherOf).reduce(_ -> false, Predicate::or);
         Set<String> named = new TreeSet<>();
         Set<String> meant = new TreeSet<>();
@@ -56,10 +57,7 @@ final class ImportInput implements PastEvents.Input {
                 .toList();
         onDisk.forEach(file -> named.add(file.toString()));
         requireNoTable(List.copyOf(named), "/", ImportInput::holds);
-        for (Path partition : onDisk.stream()
-                .flatMap(file -> partitionOf(file).stream())
-                .distinct()
-                .toList()) {
+        for (Path partition : partitionsBeside(onDisk, days)) {
             meant.addAll(dataIn(partition));
         }
         named.addAll(objects.keySet());
@@ -114,6 +112,25 @@ final class ImportInput implements PastEvents.Input {
                                 .limit(1)
                                 .filter(folder -> nameOf(folder).contains("=")))
                 .findFirst();
+    }
+
+    /** Those of the files, and those of the wanted days beside them, from which a pattern may have matched nothing at all. */
+    private static Set<Path> partitionsBeside(List<Path> files, List<LocalDate> days) {
+        Set<Path> partitions = new TreeSet<>();
+        files.forEach(file -> partitionOf(file).ifPresent(partitions::add));
+        List<Path> withoutDates = partitions.stream()
+                .filter(folder -> DAYS_PARTITION.matcher(nameOf(folder)).matches())
+                .map(folder -> folder.resolveSibling(nameOf(folder).replaceFirst("[^=]+$", "")))
+                .distinct()
+                .toList();
+        for (Path start : withoutDates) {
+            days.stream()
+                    .flatMap(day -> Stream.of(day.toString(), day.toString().replace("-", "")))
+                    .map(date -> start.resolveSibling(nameOf(start) + date))
+                    .filter(Files::isDirectory)
+                    .forEach(partitions::add);
+        }
+        return partitions;
     }
 
     private static String nameOf(Path folder) {

@@ -17,13 +17,17 @@ final class LakeLayout {
     private static final Pattern DATA =
             Pattern.compile("(?i)(^|/)[^/.]+$|\\.(parquet|parq|orc|avro|csv|tsv|json|jsonl|ndjson|gz|bz2|snappy|zst)$");
 
-    /** Formats whose folders keep the files of deleted and replaced rows, and whose log alone says which files count. */
+    /**
+     * Formats whose folders keep the files of deleted and replaced rows, and whose log alone says which files count.
+     *
+     * @param inLogNames a regular expression that is found in the name of a file of the log
+     */
     private record TableFormat(String name, String logFolder, String inLogNames) {}
 
     private static final List<TableFormat> TABLE_FORMATS = List.of(
             new TableFormat("a Delta table", "_delta_log/", ""),
             new TableFormat("a Hudi table", ".hoodie/", ""),
-            new TableFormat("an Iceberg table", "metadata/", "metadata.json"),
+            new TableFormat("an Iceberg table", "metadata/", "(^|/)(v\\d+|\\d+-[^/]+)(\\.gz)?\\.metadata\\.json(\\.gz)?$"),
             new TableFormat("a Paimon table", "manifest/", "manifest-list-"));
 
     /** A folder of a transactional Hive table. */
@@ -84,7 +88,7 @@ final class LakeLayout {
             return Optional.of("a part of a transactional Hive table");
         }
         for (TableFormat format : TABLE_FORMATS) {
-            if (folders.holds(folder + format.logFolder(), name -> name.contains(format.inLogNames()))) {
+            if (folders.holds(folder + format.logFolder(), Pattern.compile(format.inLogNames()).asPredicate())) {
                 return Optional.of(format.name());
             }
         }

@@ -12,6 +12,7 @@ import java.io.UncheckedIOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -39,7 +40,7 @@ class ImportInputTest {
     void aStarStandsForAPartOfOneNameAndMarkersAreNoData() throws IOException {
         Stream.of("_SUCCESS", ".a.parquet.crc", "a.parquet.crc", "_temporary/0/c.parquet", "notes.md")
                 .forEach(name -> names.add("lake/plays/dt=2026-03-04/" + name));
-        names.addAll(List.of("lake/plays/tracks.csv", "lake/metadata/tracks.csv", "lake/other/_delta_log/0.json"));
+        names.addAll(List.of("lake/plays/tracks.csv", "lake/metadata/track_metadata.json", "lake/other/_delta_log/0.json"));
 
         assertThat(read(inBucket(PATTERN))).containsExactly(FIRST, SECOND);
         assertThat(read(onDisk())).containsExactly(FIRST, SECOND);
@@ -58,6 +59,15 @@ class ImportInputTest {
         assertThatThrownBy(this::onDisk).hasMessageContainingAll("leaves out", other);
         assertThat(read(inBucket(PATTERN, other))).containsExactly(FIRST, SECOND);
         assertThat(read(onDisk(other))).containsExactly(FIRST, SECOND);
+    }
+
+    @Test
+    void aWantedDaysPartitionIsMissedThoughNoFileOfItIsNamed() throws IOException {
+        names.add("lake/plays/dt=2026-03-02/c.parquet");
+        assertThat(read(onDisk())).containsExactly(FIRST, SECOND);
+
+        names.add("lake/plays/dt=2026-03-03/deeper/c.parquet");
+        assertThatThrownBy(this::onDisk).hasMessageContainingAll("leaves out", "dt=2026-03-03/deeper");
     }
 
     @Test
@@ -104,7 +114,7 @@ class ImportInputTest {
                 new Class<?>[] {Bucket.class},
                 (_, method, given) ->
                         method.getName().equals("list") ? list((String) given[0]) : download((String) given[0]));
-        return new ImportInput(List.of("s3://store/" + pattern + "?region=eu-west-1"), List.of(leftOut), _ -> bucket);
+        return new ImportInput(List.of("s3://store/" + pattern + "?region=eu-west-1"), List.of(leftOut), List.of(LocalDate.parse("2026-03-03")), _ -> bucket);
     }
 
     private NavigableMap<String, Long> list(String prefix) {
@@ -123,7 +133,7 @@ class ImportInputTest {
             Files.writeString(disk.resolve(name), name);
         }
         return new ImportInput(
-                List.of(disk.resolve(FIRST).toString(), disk.resolve(SECOND).toString()), List.of(leftOut), null);
+                List.of(disk.resolve(FIRST).toString(), disk.resolve(SECOND).toString()), List.of(leftOut), List.of(LocalDate.parse("2026-03-03")), null);
     }
 
     private static List<String> read(ImportInput input) throws IOException {

@@ -62,6 +62,18 @@ class DayEvidenceTest {
         }
     }
 
+    @Test
+    void stragglersInTheNextFileDoNotPassForTheirDay() {
+        List<Line> next = new ArrayList<>(Collections.nCopies(2, new Line(4, true)));
+        next.addAll(Collections.nCopies(500, new Line(5, true)));
+        assertThat(read(next, 1000).doubtAbout(4, 2)).contains("has only 2 events, beside a day of 500");
+
+        List<Line> damaged = new ArrayList<>(List.of(new Line(3, true)));
+        damaged.addAll(Collections.nCopies(500, new Line(4, false)));
+        damaged.addAll(Collections.nCopies(100, new Line(4, true)));
+        assertThat(read(damaged, 501).doubtAbout(4, 100).orElseThrow()).contains("500 invalid records");
+    }
+
     private static DayEvidence read(List<Line> lines, int linesPerFile) {
         DayEvidence evidence = new DayEvidence();
         for (int index = 0; index < lines.size(); index++) {
