@@ -38,6 +38,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -93,19 +94,15 @@ public final class Api {
 
         /** Whether the cluster itself has refused for one of these causes. A proxy's answer with the same status does not count. */
         public boolean isRefusedFor(Refusal.Type... causes) {
-            return status / 100 != 2
-                    && isJson()
-                    && Stream.of(causes)
-                            .anyMatch(cause ->
-                                    cause.uri().equals(json().path("type").asString("")));
-        }
-
-        private boolean isJson() {
-            return headers.firstValue("Content-Type").orElse("").contains("json");
+            return status / 100 != 2 && refusal().isRefusalFor(causes);
         }
 
         public Failure refusal() {
-            boolean problem = isJson();
+            boolean problem = headers.firstValue("Content-Type").orElse("").contains("json");
+            return inWords(problem).ofType(problem ? json().path("type").asString("") : "");
+        }
+
+        private Failure inWords(boolean problem) {
             String detail = problem ? json().path("detail").asString("refused") : "this is not a hushcount answer";
             if (problem && SELF_EXPLAINING.contains(status)) {
                 return new Failure(KEY_POSITION
@@ -208,10 +205,15 @@ public final class Api {
 
     /** Streams a successful {@link #read} line by line. */
     public void lines(String path, Consumer<String> reader) {
+        lines(path, (_, line) -> reader.accept(line));
+    }
+
+    /** The same, with the answer's headers. */
+    public void lines(String path, BiConsumer<HttpHeaders, String> reader) {
         HttpResponse<InputStream> response = openBody(path, request());
         try (BufferedReader body = new BufferedReader(new InputStreamReader(bodyOf(response), UTF_8))) {
             for (String line = body.readLine(); line != null; line = body.readLine()) {
-                reader.accept(line);
+                reader.accept(response.headers(), line);
             }
         } catch (IOException e) {
             throw brokeOff(response, e);

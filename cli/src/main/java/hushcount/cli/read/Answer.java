@@ -5,6 +5,7 @@ import hushcount.formats.Minutes;
 import hushcount.formats.output.Column;
 import hushcount.privacy.WatchList;
 import hushcount.server.read.release.Counted;
+import java.net.http.HttpHeaders;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -195,7 +196,11 @@ public record Answer(
     }
 
     public static boolean areOfListeners(Api.Response response) {
-        return response.headers().allValues(Counted.HEADER).contains(Counted.LISTENERS.word());
+        return areOfListeners(response.headers());
+    }
+
+    public static boolean areOfListeners(HttpHeaders headers) {
+        return headers.allValues(Counted.HEADER).contains(Counted.LISTENERS.word());
     }
 
     public String spelt() {
