@@ -92,9 +92,12 @@ public final class Api {
             return Json.MAPPER.readTree(text());
         }
 
-        /** Whether the cluster itself has refused for one of these causes. A proxy's answer with the same status does not count. */
-        public boolean isRefusedFor(Refusal.Type... causes) {
-            return status / 100 != 2 && refusal().isRefusalFor(causes);
+        /** False if the cluster has refused for one of these causes. Any other refusal is a failure, even with the same status. */
+        public boolean succeedsUnless(Refusal.Type... causes) {
+            if (status / 100 != 2 && !refusal().isRefusalFor(causes)) {
+                throw refusal();
+            }
+            return status / 100 == 2;
         }
 
         public Failure refusal() {

@@ -3,6 +3,7 @@ package hushcount.cli.read;
 import hushcount.cli.api.Api;
 import hushcount.cli.api.WholeFile;
 import hushcount.formats.output.RowFormat;
+import hushcount.server.admin.Refusal;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
@@ -42,7 +43,7 @@ public final class Download {
 
     /** False between the releases of an hourly or daily rollup. */
     boolean hasValuesAt(Instant minute) {
-        return api.read(largestAt(minute)).status() != 400;
+        return api.read(largestAt(minute)).succeedsUnless(Refusal.Type.BETWEEN_RELEASES);
     }
 
     void copy(@Nullable String minute, OutputStream out) throws IOException {

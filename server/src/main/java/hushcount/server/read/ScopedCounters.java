@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -82,20 +83,32 @@ record ScopedCounters(CounterReader all, ChartReader charts, Editions editions) 
         return day.day().givenUpShards().isEmpty()
                 ? listing
                 : listing.exceptionally(_ -> {
-                    throw new Refusal(
-                            Refusal.Type.GIVEN_UP,
-                            "The release cannot be read whole: a part of its day was lost, and has been given up.");
+                    throw givenUp();
                 });
+    }
+
+    private static <T> T ofEveryShard(Stop stop, Supplier<T> chart) {
+        try {
+            return chart.get();
+        } catch (Refusal refusal) {
+            throw refusal.status() == 503 && !stop.release().day().day().givenUpShards().isEmpty() ? givenUp() : refusal;
+        }
+    }
+
+    private static Refusal givenUp() {
+        return new Refusal(
+                Refusal.Type.GIVEN_UP,
+                "The release cannot be read whole: a part of its day was lost, and has been given up.");
     }
 
     @Override
     public Optional<Stream<Reading>> largest(Stop stop, KeyFilter filter, int n) {
-        return charts.largest(stop, narrowed(filter, stop.release().day()), n);
+        return ofEveryShard(stop, () -> charts.largest(stop, narrowed(filter, stop.release().day()), n));
     }
 
     @Override
     public Optional<Stream<Reading>> every(Stop stop, KeyFilter filter) {
-        return charts.every(stop, narrowed(filter, stop.release().day()));
+        return ofEveryShard(stop, () -> charts.every(stop, narrowed(filter, stop.release().day())));
     }
 
     private KeyFilter narrowed(KeyFilter filter, Published day) {

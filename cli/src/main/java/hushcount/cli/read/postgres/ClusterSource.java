@@ -58,7 +58,7 @@ record ClusterSource(Api api, List<String> fields) implements Source {
                         "from", Minutes.format(day.first()),
                         "to", Minutes.format(day.last()),
                         "per", "1d"));
-        if (answer.isRefusedFor(Refusal.Type.FILTERED_OUT)) {
+        if (!answer.succeedsUnless(Refusal.Type.FILTERED_OUT)) {
             return Optional.empty();
         }
         String text = answer.text();
