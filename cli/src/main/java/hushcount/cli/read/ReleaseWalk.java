@@ -67,14 +67,13 @@ public final class ReleaseWalk {
 
     /** Of a minute that was published. */
     static boolean isLost(Api api, Instant minute) {
-        return !probe(api, minute).succeedsUnless(Refusal.Type.NO_RELEASE, Refusal.Type.GIVEN_UP, Refusal.Type.BEFORE_THE_CLUSTER);
+        return !probe(api, minute)
+                .succeedsUnless(Refusal.Type.NO_RELEASE, Refusal.Type.GIVEN_UP, Refusal.Type.BEFORE_THE_CLUSTER);
     }
 
     private static Api.Response probe(Api api, Instant minute) {
-        return api.read(Question.about(List.of())
-                        .with("n", 1)
-                        .with("minute", minute)
-                        .at("/v1/top"));
+        return api.read(
+                Question.about(List.of()).with("n", 1).with("minute", minute).at("/v1/top"));
     }
 
     /** The last minute must be published already. */
@@ -116,7 +115,9 @@ public final class ReleaseWalk {
             } catch (Failure e) {
                 if (e.isRefusalFor(Refusal.Type.GIVEN_UP)) {
                     throw new Failure("%s To go on after that day, give --from %s."
-                            .formatted(e.getMessage(), LocalDate.ofInstant(next, ZoneOffset.UTC).plusDays(1)));
+                            .formatted(
+                                    e.getMessage(),
+                                    LocalDate.ofInstant(next, ZoneOffset.UTC).plusDays(1)));
                 }
                 if (!e.mayPass()) {
                     throw e;

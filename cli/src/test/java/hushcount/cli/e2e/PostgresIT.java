@@ -28,7 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Under real noise, what PostgreSQL holds is what the cluster answers. It also runs the SQL of the guide. */
+/** Under real noise, what PostgreSQL holds is what the cluster answers. It also checks the guide's week and skip rate, and GuideTest its other queries. */
 class PostgresIT {
     private static final String ANSWER = "figure, low, high, quality";
 
@@ -158,10 +158,21 @@ class PostgresIT {
                 .map(line -> lineOf(Json.MAPPER.readTree(line), false, "region"))
                 .toList();
         assertThat(week).hasSize(2);
-        assertThat(answers.getFirst().stream().map(row -> row.replaceFirst("\\|[0-9]+$", "")))
+        assertThat(answers.getFirst().stream().map(row -> row.replaceFirst("\\|[0-9]+\\|[0-9nul]+$", "")))
                 .containsExactlyInAnyOrderElementsOf(
                         Stream.concat(week.stream(), Stream.of("null|null|null|null|unknown"))
                                 .toList());
+        assertThat(answers.getFirst().getFirst()).endsWith("|2|1410");
+        assertThat(rows(blocks.getFirst().replace("hushcount_in(parts, region)", "parts")))
+                .as("as 6.0.0's guide has it")
+                .isEqualTo(answers.getFirst());
+        assertThat(answers.get(1)).hasSize(3).allMatch(row -> row.contains("|null|null|null|") && row.contains("lacks"));
+        JsonNode ratio = analyst()
+                .read("/v1/ratio?track=hit&type=skip&over.type=play&since=1d&minute=2026-03-06")
+                .require();
+        assertThat(rows(blocks.get(1).replace("2026-03-02", "2026-03-06")))
+                .contains("Robert'); DROP TABLE catalogue;--|%s|%s|%s|f|null"
+                        .formatted(ratio.get("ratio"), ratio.get("ratio_low"), ratio.get("ratio_high")));
         assertThat(database.rows("harbour", "public", blocks.getFirst())).isEqualTo(answers.getFirst());
         assertThat(database.rows("harbour", "public", "SELECT DISTINCT track FROM latest"))
                 .contains("hit", "moved")

@@ -91,7 +91,10 @@ record ScopedCounters(CounterReader all, ChartReader charts, Editions editions) 
         try {
             return chart.get();
         } catch (Refusal refusal) {
-            throw refusal.status() == 503 && !stop.release().day().day().givenUpShards().isEmpty() ? givenUp() : refusal;
+            throw refusal.status() == 503
+                            && !stop.release().day().day().givenUpShards().isEmpty()
+                    ? givenUp()
+                    : refusal;
         }
     }
 
@@ -103,12 +106,14 @@ record ScopedCounters(CounterReader all, ChartReader charts, Editions editions) 
 
     @Override
     public Optional<Stream<Reading>> largest(Stop stop, KeyFilter filter, int n) {
-        return ofEveryShard(stop, () -> charts.largest(stop, narrowed(filter, stop.release().day()), n));
+        return ofEveryShard(
+                stop, () -> charts.largest(stop, narrowed(filter, stop.release().day()), n));
     }
 
     @Override
     public Optional<Stream<Reading>> every(Stop stop, KeyFilter filter) {
-        return ofEveryShard(stop, () -> charts.every(stop, narrowed(filter, stop.release().day())));
+        return ofEveryShard(
+                stop, () -> charts.every(stop, narrowed(filter, stop.release().day())));
     }
 
     private KeyFilter narrowed(KeyFilter filter, Published day) {

@@ -25,7 +25,8 @@ import org.postgresql.ssl.DefaultJavaSSLFactory;
  * @param schema the first that {@code currentSchema} names
  */
 record Address(String url, Properties defaults, @Nullable String schema) {
-    private static final Pattern FIRST_SCHEMA = Pattern.compile("\\s*(?:\"((?:[^\"]|\"\")+)\"|([^\",\\s]+))\\s*(?:,.*)?");
+    private static final Pattern FIRST_SCHEMA =
+            Pattern.compile("\\s*(?:\"((?:[^\"]|\"\")+)\"|([^\",\\s]+))\\s*(?:,.*)?");
     private static final int LOGIN_SECONDS = 20;
 
     static Address of(String url) {
@@ -52,10 +53,12 @@ record Address(String url, Properties defaults, @Nullable String schema) {
     }
 
     private static boolean isLoopback(Properties given) {
-        return Arrays.stream(Objects.requireNonNull(PGProperty.PG_HOST.getOrDefault(given)).split(",", -1))
+        return Arrays.stream(Objects.requireNonNull(PGProperty.PG_HOST.getOrDefault(given))
+                        .split(",", -1))
                 .allMatch(host -> {
                     try {
-                        return host.equalsIgnoreCase("localhost") || InetAddress.ofLiteral(host).isLoopbackAddress();
+                        return host.equalsIgnoreCase("localhost")
+                                || InetAddress.ofLiteral(host).isLoopbackAddress();
                     } catch (IllegalArgumentException isAName) {
                         return false;
                     }
@@ -83,7 +86,8 @@ record Address(String url, Properties defaults, @Nullable String schema) {
                 ? name.group(1).replace("\"\"", "\"")
                 : Pattern.compile("[A-Z]")
                         .matcher(name.group(2))
-                        .replaceAll(letter -> Character.toString(Character.toLowerCase(letter.group().charAt(0))));
+                        .replaceAll(letter -> Character.toString(
+                                Character.toLowerCase(letter.group().charAt(0))));
     }
 
     boolean checksCertificateUnasked() {

@@ -42,7 +42,8 @@ record IncidentCopy(Database database, Layout layout, Source source) {
     private Incident read(JsonNode incident) {
         List<@Nullable String> values = new ArrayList<>();
         JsonNode where = incident.required("where");
-        layout.fields().forEach(field -> values.add(where.has(field) ? where.get(field).asString() : null));
+        layout.fields()
+                .forEach(field -> values.add(where.has(field) ? where.get(field).asString() : null));
         return new Incident(
                 values,
                 ClusterDays.minuteOf(incident.required("first_minute").asString()),

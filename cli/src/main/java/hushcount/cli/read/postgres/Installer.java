@@ -48,7 +48,8 @@ record Installer(Database database, Layout layout) {
         run("replication.sql");
         defineFunctionsAndViews();
         run("grants.sql");
-        database.update("INSERT INTO hushcount_export (layout, revision) VALUES (?, " + REVISION + ")", layout.identity());
+        database.update(
+                "INSERT INTO hushcount_export (layout, revision) VALUES (?, " + REVISION + ")", layout.identity());
     }
 
     private void defineFunctionsAndViews() {

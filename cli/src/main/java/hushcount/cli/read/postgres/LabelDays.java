@@ -44,7 +44,8 @@ record LabelDays(Database database, Layout layout, Source source) {
 
     /** For a day whose listed rows have just been copied, for the first time or again. */
     void follow(Period period) {
-        boolean isAsBefore = database.minute("SELECT last_minute FROM label_days WHERE first_minute = ?", period.first())
+        boolean isAsBefore = database.minute(
+                        "SELECT last_minute FROM label_days WHERE first_minute = ?", period.first())
                 .equals(Optional.of(period.last()));
         if (!isAsBefore || !renewDelayMarks(period)) {
             forget(period);
@@ -107,7 +108,8 @@ record LabelDays(Database database, Layout layout, Source source) {
         Optional<Period> whole = day.periodsUpTo(cursor).stream()
                 .filter(period -> period.kind() == Period.Kind.DAILY)
                 .findFirst();
-        whole.ifPresent(period -> fillSomeOf(period, Objects.requireNonNull(day.key()).filteredBy()));
+        whole.ifPresent(
+                period -> fillSomeOf(period, Objects.requireNonNull(day.key()).filteredBy()));
         return whole.isPresent();
     }
 

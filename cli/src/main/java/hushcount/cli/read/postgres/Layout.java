@@ -182,7 +182,8 @@ record Layout(List<String> fields, String item, Map<String, List<String>> scope)
             case "parts_of_latest" -> sql(PARTS.formatted(false, "NULL", false));
             case "parts_of_label" -> sql(PARTS.formatted(true, "missing_minutes", "{{may_lack_values}}"));
             case "bare_others" -> list(others, "", column -> column);
-            // With several fields, a row of one region need not have each type. A scope hides the values that only others have.
+            // With several fields, a row of one region need not have each type. A scope hides the values that only
+            // others have.
             case "may_lack_values" ->
                 others.size() == 1 && scope.isEmpty()
                         ? "(SELECT hushcount_lacks_values(current_user))"
@@ -215,8 +216,7 @@ record Layout(List<String> fields, String item, Map<String, List<String>> scope)
             case "function_of_hourly" -> sql(FUNCTION_OF_FIGURES.formatted("hourly", "first_minute = $2"));
             case "function_of_daily" -> sql(FUNCTION_OF_FIGURES.formatted("daily", "first_minute = $2"));
             case "columns_of_hourly" -> columnsOf(Period.Kind.HOURLY, "period_start AS hour");
-            case "columns_of_daily" ->
-                columnsOf(Period.Kind.DAILY, "(period_start AT TIME ZONE 'UTC')::date AS day");
+            case "columns_of_daily" -> columnsOf(Period.Kind.DAILY, "(period_start AT TIME ZONE 'UTC')::date AS day");
             case "track_of_hourly" -> sql(FUNCTIONS_OF_TRACK.formatted("hourly"));
             case "track_of_daily" -> sql(FUNCTIONS_OF_TRACK.formatted("daily"));
             case "shown_of_latest" -> sql(SHOWN_FIGURES.formatted("latest"));

@@ -50,7 +50,8 @@ record LayoutChoice(Api api, @Nullable String key) {
         return key != null
                 ? isNamedBy(key, fields)
                 : ClusterSource.daysOf(api, 0).days().stream()
-                        .anyMatch(day -> Set.copyOf(day.keys().getFirst().fields()).equals(Set.copyOf(fields)));
+                        .anyMatch(day ->
+                                Set.copyOf(day.keys().getFirst().fields()).equals(Set.copyOf(fields)));
     }
 
     private List<List<String>> todaysKeys() {

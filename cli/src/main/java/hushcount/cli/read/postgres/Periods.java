@@ -75,7 +75,8 @@ record Periods(Database database, Layout layout, Source source, Optional<LabelDa
 
     private void remove(Period period) {
         deleteRowsOf(period);
-        database.update("DELETE FROM hushcount_periods WHERE kind = ? AND first_minute = ?", period.kind(), period.first());
+        database.update(
+                "DELETE FROM hushcount_periods WHERE kind = ? AND first_minute = ?", period.kind(), period.first());
         if (period.kind() == Kind.DAILY) {
             labelDays.ifPresent(days -> days.forget(period));
         }

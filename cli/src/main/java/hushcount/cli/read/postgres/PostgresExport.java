@@ -36,7 +36,8 @@ public record PostgresExport(Api api, String url, @Nullable String key, List<Str
                 database.prepare();
                 Layout layout = new LayoutChoice(api, key).layoutFor(database);
                 if (!labels.isEmpty() && !layout.goesByCatalogue()) {
-                    throw new Failure("--label needs a key that has " + layout.item() + " and none of the catalogue's columns");
+                    throw new Failure(
+                            "--label needs a key that has " + layout.item() + " and none of the catalogue's columns");
                 }
                 Tables tables = new Tables(database, layout, new ClusterSource(api, layout.fields()), labels, fromDay);
                 tables.cursor()
@@ -112,7 +113,8 @@ public record PostgresExport(Api api, String url, @Nullable String key, List<Str
     /** A day or a track may go between the cluster's account and the read. The next step gets a new account. */
     private static boolean mayPass(Failure failure) {
         return failure.mayPass()
-                || failure.isRefusalFor(Refusal.Type.PAST_RETENTION, Refusal.Type.NO_RELEASE, Refusal.Type.OUTSIDE_SCOPE);
+                || failure.isRefusalFor(
+                        Refusal.Type.PAST_RETENTION, Refusal.Type.NO_RELEASE, Refusal.Type.OUTSIDE_SCOPE);
     }
 
     private void awaitEndOf(RuntimeException fault, boolean mayPass) {

@@ -48,7 +48,9 @@ record SameCluster(Database database, Layout layout, Source source) {
                 return agree(counts, period);
             }
         }
-        return !shared.isEmpty() || held.isEmpty() || days.hasExpired(held.getFirst().day());
+        return !shared.isEmpty()
+                || held.isEmpty()
+                || days.hasExpired(held.getFirst().day());
     }
 
     private Map<List<String>, Long> sampleOf(Period period) {

@@ -102,7 +102,8 @@ final class Tables {
                         .ifPresent(release -> replaceLatest(Period.Kind.LATEST.endingAt(release)));
                 database.update("UPDATE hushcount_export SET last_release = ?", target);
             }
-            // An abandoned day is known to have ended only after its last release, which the cursor may have reached by then.
+            // An abandoned day is known to have ended only after its last release, which the cursor may have reached by
+            // then.
             Stream.concat(days.holding(cursor).stream(), Stream.of(day))
                     .distinct()
                     .forEach(reached -> periods.complete(reached, target, newestIn(days, target)));
@@ -135,7 +136,8 @@ final class Tables {
         if (new CatalogueCopy(database, layout, source).refresh()) {
             labelDays.ifPresent(LabelDays::reopen);
             // The cluster shows a token the rows that the present catalogue allows, on earlier days too.
-            if (layout.isScopedByCatalogue() || (layout.hasNames() && !days.account().seesAhead())) {
+            if (layout.isScopedByCatalogue()
+                    || (layout.hasNames() && !days.account().seesAhead())) {
                 periods.markStale();
             }
         }
@@ -153,7 +155,9 @@ final class Tables {
 
     private Set<Integer> daysHeldOnlyHere(ClusterDays days) {
         Stream<Integer> ends = Stream.concat(
-                periods.copies().values().stream().flatMap(List::stream).map(copy -> copy.period().last()),
+                periods.copies().values().stream()
+                        .flatMap(List::stream)
+                        .map(copy -> copy.period().last()),
                 stored("last_release").stream());
         return ends.filter(end -> days.holding(end)
                         .filter(day -> end <= day.last() && !day.outline().givenUp())
@@ -177,7 +181,10 @@ final class Tables {
         boolean isStale = database.text("SELECT 1 FROM hushcount_export WHERE latest_is_stale")
                 .isPresent();
         Optional<Period> total = release.filter(held -> cutBackTo.isPresent()
-                        || (isStale && days.holding(held).filter(day -> held <= day.last()).isPresent()))
+                        || (isStale
+                                && days.holding(held)
+                                        .filter(day -> held <= day.last())
+                                        .isPresent()))
                 .flatMap(days::totalUpTo);
         total.ifPresent(this::replaceLatest);
         cutBackTo.ifPresent(last -> database.update("UPDATE hushcount_export SET last_release = ?", last));
@@ -233,8 +240,9 @@ final class Tables {
                 .filter(day -> day >= Minutes.day(first.get()))
                 .filter(day -> periods.copies().getOrDefault(day, List.of()).stream()
                         .noneMatch(copy -> copy.period().kind() == Period.Kind.DAILY))
-                .map(day -> "The tables lack %s, and perhaps earlier days: the cluster cannot yet tell what it has published of them. See 'hushcount status'."
-                        .formatted(Minutes.formatDay(day)));
+                .map(day ->
+                        "The tables lack %s, and perhaps earlier days: the cluster cannot yet tell what it has published of them. See 'hushcount status'."
+                                .formatted(Minutes.formatDay(day)));
     }
 
     private String keyName() {

@@ -29,7 +29,9 @@ class DatabasesTest extends WithTables {
     }
 
     private void awaitSession(String condition) {
-        Eventually.await(condition, () -> !rows("SELECT 1 FROM pg_stat_activity WHERE " + condition).isEmpty());
+        Eventually.await(
+                condition,
+                () -> !rows("SELECT 1 FROM pg_stat_activity WHERE " + condition).isEmpty());
     }
 
     @Test
@@ -54,7 +56,7 @@ class DatabasesTest extends WithTables {
             }
             assertThat(exporter.database.text("""
                     SELECT name FROM pg_prepared_statements
-                    UNION ALL SELECT name FROM pg_settings WHERE source = 'session' OR setting = ?""", schema)).isEmpty();
+                    UNION ALL SELECT name FROM pg_settings WHERE (source = 'session' AND name <> 'application_name') OR setting = ?""", schema)).isEmpty();
 
             exporter.database.script("RESET ALL; DISCARD TEMP");
             exporter.finishAt(MIDNIGHT + 7);
@@ -69,7 +71,11 @@ class DatabasesTest extends WithTables {
             exporter.database.script("SET lock_timeout = '1ms'");
             other.script("BEGIN; LOCK " + schema + ".latest_rows");
             CompletableFuture<Void> step = meanwhile(() -> exporter.walkTo(MIDNIGHT));
-            Eventually.await("the wait", () -> step.isDone() || !rows("SELECT 1 FROM pg_locks WHERE waitstart < now() - interval '50 ms'").isEmpty());
+            Eventually.await(
+                    "the wait",
+                    () -> step.isDone()
+                            || !rows("SELECT 1 FROM pg_locks WHERE waitstart < now() - interval '50 ms'")
+                                    .isEmpty());
             other.script("COMMIT");
             step.join();
             assertThat(exporter.tables.cursor()).contains(MIDNIGHT);
@@ -102,7 +108,8 @@ class DatabasesTest extends WithTables {
             127.0.0.1:5433,[::1]:5434/counts   |
             """)
     void aCertificateIsCheckedUnlessTheHostIsLoopbackOrTheUrlSaysOtherwise(String place, String mode) {
-        assertThat(PGProperty.SSL_MODE.getOrNull(Address.of("jdbc:postgresql://" + place).defaults()))
+        assertThat(PGProperty.SSL_MODE.getOrNull(
+                        Address.of("jdbc:postgresql://" + place).defaults()))
                 .isEqualTo(mode);
     }
 

@@ -73,11 +73,18 @@ class FollowingTest extends WithTables {
         switch (random.nextInt(12)) {
             case 0, 1 -> source.withoutRelease.remove(MARCH_6 - 1 - random.nextInt(2));
             // The cluster may lose releases that the tables have.
-            case 2 -> source.abandonedAfter.putIfAbsent(today, Math.max(Minutes.firstOf(today) + 60, source.latest - random.nextInt(200)));
+            case 2 ->
+                source.abandonedAfter.putIfAbsent(
+                        today, Math.max(Minutes.firstOf(today) + 60, source.latest - random.nextInt(200)));
             case 3 -> source.abandonedAfter.remove(today - 1);
             case 4, 5 -> source.records = random.nextBoolean() ? List.of(FIRST, SECOND) : List.of(FIRST);
             case 6 -> source.incidents = List.of(incident(source.latest - random.nextInt(DAY), source.latest));
-            case 7 -> source.regionFilteredOut.put(MARCH_6 + 1, Minutes.day(source.latest) <= MARCH_6 ? "DE" : source.regionFilteredOut.getOrDefault(MARCH_6 + 1, "none"));
+            case 7 ->
+                source.regionFilteredOut.put(
+                        MARCH_6 + 1,
+                        Minutes.day(source.latest) <= MARCH_6
+                                ? "DE"
+                                : source.regionFilteredOut.getOrDefault(MARCH_6 + 1, "none"));
             // A failover takes back the last commits.
             case 8 -> rows("""
                     DELETE FROM hourly_rows WHERE last_minute > (SELECT last_minute - interval '2 hours' FROM hushcount_export);

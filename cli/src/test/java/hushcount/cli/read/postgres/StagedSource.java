@@ -59,7 +59,10 @@ final class StagedSource implements Source {
 
     boolean isPublished(int minute) {
         int day = Minutes.day(minute);
-        return day >= firstRetainedDay && !withoutRelease.contains(day) && firstOn(day) <= minute && minute <= lastOn(day);
+        return day >= firstRetainedDay
+                && !withoutRelease.contains(day)
+                && firstOn(day) <= minute
+                && minute <= lastOn(day);
     }
 
     @Override
@@ -101,7 +104,8 @@ final class StagedSource implements Source {
     @Override
     public Optional<Rows> lookUp(List<List<String>> keys, Period day) {
         return Optional.of(rowsOf(keys, day))
-                .filter(_ -> keys.stream().noneMatch(key -> key.contains(regionFilteredOut.getOrDefault(day.day(), "none"))));
+                .filter(_ -> keys.stream()
+                        .noneMatch(key -> key.contains(regionFilteredOut.getOrDefault(day.day(), "none"))));
     }
 
     private Rows rowsOf(List<List<String>> keys, Period period) {
@@ -128,7 +132,9 @@ final class StagedSource implements Source {
                 .put("part_roundings", 1);
         IntStream.range(0, key.size()).forEach(at -> row.put(fields.get(at), key.get(at)));
         int missing = Math.max(0, firstOn(period.day()) - period.first());
-        return running ? row : row.put("missing_minutes", missing).put("delayed", delayedRegions.contains(key.getLast()));
+        return running
+                ? row
+                : row.put("missing_minutes", missing).put("delayed", delayedRegions.contains(key.getLast()));
     }
 
     @Override

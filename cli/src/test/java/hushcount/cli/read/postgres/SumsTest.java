@@ -78,7 +78,8 @@ class SumsTest {
     private static void install(Database database) {
         database.prepare();
         new Installer(database, new Layout(List.of("track"), "track", Map.of())).install(() -> {});
-        database.script("SET search_path = sums; CREATE TABLE terms AS SELECT 0 AS sum, (NULL::hushcount_parts).* LIMIT 0");
+        database.script(
+                "SET search_path = sums; CREATE TABLE terms AS SELECT 0 AS sum, (NULL::hushcount_parts).* LIMIT 0");
     }
 
     @Test
@@ -120,7 +121,8 @@ class SumsTest {
                             .as("%s of %s", end, ratio)
                             .isCloseTo(orNone(ratio.get(end)), within(1e-9));
                 }
-                assertThat(found.get("withheld").isNull()).isEqualTo(!ratio.get("ratio").isNull());
+                assertThat(found.get("withheld").isNull())
+                        .isEqualTo(!ratio.get("ratio").isNull());
             }
         }
     }
@@ -142,7 +144,15 @@ class SumsTest {
         part.putArray("key").add(track);
         part.putArray("event_values").add(track);
         part.putArray("other_values");
-        List.of("bias_down", "upper_bias", "early", "early_variance", "late", "untimed", "refused_weight", "missing_minutes")
+        List.of(
+                        "bias_down",
+                        "upper_bias",
+                        "early",
+                        "early_variance",
+                        "late",
+                        "untimed",
+                        "refused_weight",
+                        "missing_minutes")
                 .forEach(name -> part.put(name, 0));
         List.of("incomplete", "delayed", "unbounded", "guess", "withholds_guess")
                 .forEach(name -> part.put(name, false));

@@ -18,9 +18,6 @@ import java.util.concurrent.CancellationException;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -93,7 +90,9 @@ class TablesTest extends WithTables {
                 IntStream.rangeClosed(first, cursor).filter(isPublished).toArray();
         for (int minute : published) {
             int midnight = minute - minute % DAY;
-            boolean endsEarly = minute < cursor && !isPublished.test(minute + 1);
+            // At the cursor, the cluster may not have known yet that the day had ended.
+            boolean isClosed = minute < cursor || found.containsAll(linesOf("day", midnight, midnight, minute));
+            boolean endsEarly = isClosed && !isPublished.test(minute + 1);
             if (minute == published[published.length - 1]) {
                 expected.addAll(linesOf("latest", minute, midnight, minute));
             }
@@ -224,7 +223,8 @@ class TablesTest extends WithTables {
     void neitherAnotherRolesNameNorAPreparedPlanGivesMoreOrLessThanARoleMaySee() throws IOException {
         source.records = List.of(new Entry("t1", "Own", "Harbour", "1999"), new Entry("t2", "Not", "Rival", "1999"));
         try (Exporter exporter = new Exporter(MIDNIGHT - 1, "Harbour", "Rival");
-                Database harbour = new Database(Address.of(server.url(schema).replace("user=hushcount", "user=harbour")))) {
+                Database harbour =
+                        new Database(Address.of(server.url(schema).replace("user=hushcount", "user=harbour")))) {
             harbour.script("SET search_path = " + schema);
             exporter.walkTo(MIDNIGHT);
             exporter.finish();

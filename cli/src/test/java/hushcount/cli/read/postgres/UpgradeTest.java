@@ -69,7 +69,8 @@ class UpgradeTest extends WithTables {
         source.firstRetainedDay = MARCH_6;
         source.listed = List.of(List.of("hit", "US"));
         rows("UPDATE latest_rows SET count = " + StagedSource.figureOf(List.of("hit", "US"), MIDNIGHT, MIDNIGHT + 64));
-        String firstDay = "SELECT track, region, figure, quality FROM label_daily WHERE day = '2026-03-05' ORDER BY 1, 2";
+        String firstDay =
+                "SELECT track, region, figure, quality FROM label_daily WHERE day = '2026-03-05' ORDER BY 1, 2";
         List<String> before = rows(firstDay);
         source.incidents = List.of(Json.MAPPER.readTree("""
                 {"first_minute": "2026-03-06T02:10:00Z", "last_minute": "2026-03-06T02:20:00Z", "where": {}}"""));

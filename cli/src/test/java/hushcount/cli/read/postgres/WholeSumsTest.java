@@ -32,8 +32,10 @@ class WholeSumsTest extends WithTables {
     }
 
     private String sumFor(String role, String parts, String condition) {
-        return rowsFor(role, "SELECT (s).high IS NOT NULL, (s).figure FROM (SELECT hushcount_sum(%s) s FROM label_daily WHERE %s) t"
-                        .formatted(parts, condition))
+        return rowsFor(
+                        role,
+                        "SELECT (s).high IS NOT NULL, (s).figure FROM (SELECT hushcount_sum(%s) s FROM label_daily WHERE %s) t"
+                                .formatted(parts, condition))
                 .getFirst();
     }
 
@@ -61,10 +63,14 @@ class WholeSumsTest extends WithTables {
             long truth = keys.stream()
                     .mapToLong(key -> StagedSource.figureOf(key, MIDNIGHT, MIDNIGHT + DAY - 1))
                     .sum();
-            String named = sumFor("harbour", "hushcount_in(parts, %s, %s)".formatted(quoted(someRegions), quoted(someTypes)), "true");
+            String named = sumFor(
+                    "harbour", "hushcount_in(parts, %s, %s)".formatted(quoted(someRegions), quoted(someTypes)), "true");
 
             assertThat(named).as("%s", keys).startsWith(source.listed.containsAll(keys) ? "t|" + truth : "f|");
-            assertThat(sumFor("harbour", "parts", "region IN (%s) AND type IN (%s)".formatted(quoted(someRegions), quoted(someTypes))))
+            assertThat(sumFor(
+                            "harbour",
+                            "parts",
+                            "region IN (%s) AND type IN (%s)".formatted(quoted(someRegions), quoted(someTypes))))
                     .startsWith("f|");
         }
     }
@@ -86,10 +92,13 @@ class WholeSumsTest extends WithTables {
 
         assertThat(sumFor("hushcount", "parts", "region = 'SE'")).startsWith("t|");
         assertThat(sumFor("hushcount", "parts", "region <> 'US'")).startsWith("f|");
-        assertThat(sumFor("hushcount", "hushcount_in(parts, 'SE', 'NO')", "true")).startsWith("t|");
-        assertThat(sumFor("hushcount", "hushcount_in(parts, 'SE', 'DK')", "true")).startsWith("f|");
+        assertThat(sumFor("hushcount", "hushcount_in(parts, 'SE', 'NO')", "true"))
+                .startsWith("t|");
+        assertThat(sumFor("hushcount", "hushcount_in(parts, 'SE', 'DK')", "true"))
+                .startsWith("f|");
         assertThat(sumFor("harbour", "parts", "region IN ('SE', 'NO')")).startsWith("f|");
-        assertThat(sumFor("harbour", "hushcount_in(parts, region)", "region = 'SE'")).startsWith("t|");
+        assertThat(sumFor("harbour", "hushcount_in(parts, region)", "region = 'SE'"))
+                .startsWith("t|");
     }
 
     @Test
@@ -110,7 +119,8 @@ class WholeSumsTest extends WithTables {
         try (Exporter exporter = new Exporter(MIDNIGHT, "Harbour")) {
             exporter.finishAt(MIDNIGHT + 2 * DAY);
         }
-        assertThat(rows("SELECT (hushcount_sum(parts)).missing_minutes FROM daily")).containsExactly("1530");
+        assertThat(rows("SELECT (hushcount_sum(parts)).missing_minutes FROM daily"))
+                .containsExactly("1530");
         assertThat(rows("SELECT (hushcount_sum(parts)).missing_minutes FROM label_daily WHERE day = '2026-03-06'"))
                 .containsExactly("100");
     }
@@ -119,7 +129,9 @@ class WholeSumsTest extends WithTables {
     void aDayThatTwoViewsHaveCountsOnce() {
         export("track", "region");
 
-        assertThat(rows("SELECT hushcount_sum(parts) FROM (SELECT parts FROM latest UNION ALL SELECT parts FROM daily) t"))
+        assertThat(
+                        rows(
+                                "SELECT hushcount_sum(parts) FROM (SELECT parts FROM latest UNION ALL SELECT parts FROM daily) t"))
                 .isEqualTo(rows("SELECT hushcount_sum(parts) FROM daily"));
     }
 
