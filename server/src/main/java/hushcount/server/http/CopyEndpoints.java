@@ -8,9 +8,9 @@ import hushcount.privacy.KeySpec;
 import hushcount.privacy.WatchList;
 import hushcount.server.admin.Refusal;
 import hushcount.server.catalogue.Catalogue;
-import hushcount.server.catalogue.KeyJudge;
 import hushcount.server.catalogue.Scope;
 import hushcount.server.read.Access;
+import hushcount.server.read.edition.Editions;
 import hushcount.server.read.release.Counted;
 import hushcount.server.read.release.DayKeys;
 import hushcount.server.read.release.PublishedDays;
@@ -117,7 +117,7 @@ record CopyEndpoints(Releases releases, Access access, String clusterId) {
         String key = query.option("key");
         query.requireNoMore();
         Schedule schedule = releases.freshView().schedule();
-        KeyJudge judge = new KeyJudge(access.catalogue(exchange.token()), "");
+        Editions seen = access.editions(exchange.token());
         List<List<String>> keys = key != null
                 ? List.of(List.of(key.split(",", -1)))
                 : schedule.days().stream()
@@ -132,16 +132,16 @@ record CopyEndpoints(Releases releases, Access access, String clusterId) {
                         schedule.incidents().stream()
                                 .filter(incident -> !hasScope
                                         || keys.stream()
-                                                .anyMatch(fields -> judge.maySeeKeyWith(fields, incident.where())))
-                                .map(incident -> describe(incident, judge))
+                                                .anyMatch(fields -> seen.maySeeKeyWith(fields, incident.where())))
+                                .map(incident -> describe(incident, seen))
                                 .toList()));
     }
 
-    private static Map<String, Object> describe(Incident incident, KeyJudge judge) {
+    private static Map<String, Object> describe(Incident incident, Editions seen) {
         Map<String, Object> described = new LinkedHashMap<>();
         described.put("first_minute", Minutes.format(incident.firstMinute()));
         described.put("last_minute", Minutes.format(incident.lastMinute()));
-        described.put("where", judge.shownAmong(incident.where()));
+        described.put("where", seen.shownAmong(incident.where()));
         return described;
     }
 

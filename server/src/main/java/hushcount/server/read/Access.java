@@ -49,6 +49,11 @@ public final class Access {
         return catalogues.current().within(scopeOf(token));
     }
 
+    /** For questions about what a token may see that concern no one day. */
+    public Editions editions(Token token) {
+        return new Editions(catalogue(token), List.of());
+    }
+
     public Names names(Token token, @Nullable List<String> columns, int most, Room room) {
         return new Names(catalogue(token), columns, most, room);
     }
