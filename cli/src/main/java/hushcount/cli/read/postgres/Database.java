@@ -94,13 +94,13 @@ final class Database implements AutoCloseable {
     private String schema = "";
 
     Database(Address address) {
-        this(address, StallWatch.BETWEEN_LOOKS);
+        this(address, StallWatch.FROZEN_AFTER);
     }
 
-    Database(Address address, Duration betweenLooks) {
+    Database(Address address, Duration frozenAfter) {
         this.address = address;
         connection = connect(address);
-        watch = new StallWatch(address, betweenLooks, this::abort);
+        watch = new StallWatch(address, frozenAfter, this::abort);
     }
 
     private static Connection connect(Address address) {

@@ -20,7 +20,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class StallWatch implements AutoCloseable {
     /** So a stall is reported after 20 s at most, and a lost connection given up within a minute. */
-    static final Duration BETWEEN_LOOKS = Duration.ofSeconds(10);
+    private static final Duration BETWEEN_LOOKS = Duration.ofSeconds(10);
+
+    /** As long as PostgreSQL lets an export be idle between two statements. */
+    static final Duration FROZEN_AFTER = Duration.ofMinutes(5);
 
     private static final String TOO_MANY_CONNECTIONS = "53300";
 
@@ -42,7 +45,7 @@ final class StallWatch implements AutoCloseable {
     }
 
     private final Address address;
-    private final Duration betweenLooks;
+    private final Duration frozenAfter;
     private final Runnable giveUp;
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("stall-watch").daemon().factory());
@@ -56,12 +59,12 @@ final class StallWatch implements AutoCloseable {
     private long lastLostCall;
     private List<String> lastSeenCopies = List.of();
 
-    StallWatch(Address address, Duration betweenLooks, Runnable giveUp) {
+    StallWatch(Address address, Duration frozenAfter, Runnable giveUp) {
         this.address = address;
-        this.betweenLooks = betweenLooks;
+        this.frozenAfter = frozenAfter;
         this.giveUp = giveUp;
         var _ = timer.scheduleWithFixedDelay(
-                this::look, betweenLooks.toMillis(), betweenLooks.toMillis(), TimeUnit.MILLISECONDS);
+                this::look, BETWEEN_LOOKS.toSeconds(), BETWEEN_LOOKS.toSeconds(), TimeUnit.SECONDS);
     }
 
     void nowIn(Session present) {
@@ -116,7 +119,7 @@ final class StallWatch implements AutoCloseable {
         int frozen = 0;
         try (PreparedStatement question = second.prepareStatement(OLD_COPIES)) {
             question.setString(1, session.cursorTable);
-            question.setLong(2, betweenLooks.multipliedBy(30).toSeconds());
+            question.setLong(2, frozenAfter.toSeconds());
             try (ResultSet rows = question.executeQuery()) {
                 while (rows.next()) {
                     copies.add(rows.getString(2));

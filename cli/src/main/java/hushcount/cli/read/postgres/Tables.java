@@ -211,24 +211,23 @@ final class Tables {
      * whole yet, if they are not.
      */
     Optional<String> requireKeyAndFindGap() {
-        Optional<ClusterDays.Day> withoutKey = step(days -> {
-            Optional<ClusterDays.Day> newest = days.newest()
+        record Findings(Optional<ClusterDays.Day> withoutKey, Optional<String> gap) {}
+        Findings found = step(days -> {
+            Optional<ClusterDays.Day> withoutKey = days.newest()
                     .filter(day -> day.key() == null && stored("last_release").isPresent());
             // Or the last totals of the old key would pass for today's.
-            newest.ifPresent(_ -> database.update("DELETE FROM latest_rows"));
-            return newest;
+            withoutKey.ifPresent(_ -> database.update("DELETE FROM latest_rows"));
+            return new Findings(withoutKey, gapIn(days));
         });
-        if (withoutKey.isPresent()) {
-            throw new Failure(
-                    "%s has no key %s, but %s. These tables keep the earlier days. For the later ones, name another schema in the URL, with currentSchema=NAME."
-                            .formatted(
-                                    Minutes.formatDay(withoutKey.get().number()),
-                                    keyName(),
-                                    withoutKey.get().outline().keys().stream()
-                                            .map(key -> String.join(",", key.fields()))
-                                            .collect(Collectors.joining(" and "))));
-        }
-        return step(this::gapIn);
+        found.withoutKey.ifPresent(day -> {
+            String keys = day.outline().keys().stream()
+                    .map(key -> String.join(",", key.fields()))
+                    .collect(Collectors.joining(" and "));
+            throw new Failure(("%s has no key %s, but %s. These tables keep the earlier days."
+                            + " For the later ones, name another schema in the URL, with currentSchema=NAME.")
+                    .formatted(Minutes.formatDay(day.number()), keyName(), keys));
+        });
+        return found.gap;
     }
 
     private Optional<String> gapIn(ClusterDays days) {

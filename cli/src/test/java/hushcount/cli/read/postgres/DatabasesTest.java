@@ -22,8 +22,6 @@ import org.postgresql.PGProperty;
 
 /** The settings, poolers and faults of the databases that people run. */
 class DatabasesTest extends WithTables {
-    private static final Duration OFTEN = Duration.ofMillis(100);
-
     private static CompletableFuture<Void> meanwhile(Runnable work) {
         return CompletableFuture.runAsync(work, Executors.newVirtualThreadPerTaskExecutor());
     }
@@ -117,7 +115,7 @@ class DatabasesTest extends WithTables {
     void anExportThatIsFrozenInACopyIsEndedByTheNext() {
         CompletableFuture<Void> thaw = new CompletableFuture<>();
         try (Exporter frozen = new Exporter(MIDNIGHT);
-                Database next = new Database(Address.of(server.url(schema)), OFTEN)) {
+                Database next = new Database(Address.of(server.url(schema)), Duration.ZERO)) {
             source.beforeEachRow = thaw::join;
             CompletableFuture<Void> stuck = meanwhile(() -> frozen.walkTo(MIDNIGHT));
             awaitSession("query LIKE 'COPY pg_temp%' AND state = 'active'");
@@ -137,15 +135,15 @@ class DatabasesTest extends WithTables {
     @Test
     void aConnectionThatFallsSilentIsGivenUpAndALongStatementIsNot() throws IOException {
         try (Relay relay = new Relay();
-                Database database = new Database(
-                        Address.of(server.url(schema).replace(":" + server.port(), ":" + relay.door.getLocalPort())),
-                        Duration.ofSeconds(2))) {
-            database.prepare();
-            assertThat(database.transact(() -> database.text("SELECT 'done' FROM pg_sleep(9)")))
-                    .contains("done");
-
+                Database slow = connect();
+                Database silent = new Database(Address.of(
+                        server.url(schema).replace(":" + server.port(), ":" + relay.door.getLocalPort())))) {
+            silent.prepare();
             relay.cutOffServer();
-            CompletableFuture<Void> call = meanwhile(() -> database.transact(() -> true));
+            CompletableFuture<Void> call = meanwhile(() -> silent.transact(() -> true));
+
+            assertThat(slow.transact(() -> slow.text("SELECT 'done' FROM pg_sleep(35)")))
+                    .contains("done");
             Eventually.await("the end of the call", call::isDone);
             assertThatThrownBy(call::join)
                     .hasMessageContaining("fallen silent")
