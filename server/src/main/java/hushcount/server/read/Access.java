@@ -59,11 +59,6 @@ public final class Access {
         return new Editions(catalogue(token), List.of());
     }
 
-    /** For questions about what a token may see that concern no one day. */
-    public Editions editions(Token token) {
-        return new Editions(catalogue(token), List.of());
-    }
-
     public Names names(Token token, @Nullable List<String> columns, int most, Room room) {
         return new Names(catalogue(token), columns, most, room);
     }
