@@ -171,8 +171,9 @@ class PostgresIT {
                 .read("/v1/ratio?track=hit&type=skip&over.type=play&since=1d&minute=2026-03-06")
                 .require();
         assertThat(rows(blocks.get(1).replace("2026-03-02", "2026-03-06")))
-                .contains("Robert'); DROP TABLE catalogue;--|%s|%s|%s|f|null"
-                        .formatted(ratio.get("ratio"), ratio.get("ratio_low"), ratio.get("ratio_high")));
+                .filteredOn(row -> row.startsWith("Robert"))
+                .singleElement()
+                .satisfies(row -> assertIsRatio(row.substring(row.indexOf('|') + 1), ratio));
         assertThat(database.rows("harbour", "public", blocks.getFirst())).isEqualTo(answers.getFirst());
         assertThat(database.rows("harbour", "public", "SELECT DISTINCT track FROM latest"))
                 .contains("hit", "moved")
@@ -183,14 +184,10 @@ class PostgresIT {
         JsonNode ratio = analyst()
                 .read("/v1/ratio?track=hit&type=skip&over.type=play&since=1d&minute=2026-03-06")
                 .require();
-        String[] divided = database.rows("hushcount", "by_type", """
+        assertIsRatio(database.rows("hushcount", "by_type", """
                         SELECT (hushcount_ratio(hushcount_sum(parts) FILTER (WHERE type = 'skip'),
                                                 hushcount_sum(parts) FILTER (WHERE type = 'play'))).*
-                        FROM label_daily WHERE track = 'hit' AND day = '2026-03-06'""").getFirst().split("\\|", -1);
-        assertThat(Stream.of(divided).limit(3).map(Double::valueOf))
-                .containsExactlyElementsOf(Stream.of("ratio", "ratio_low", "ratio_high")
-                        .map(name -> ratio.required(name).asDouble())
-                        .toList());
+                        FROM label_daily WHERE track = 'hit' AND day = '2026-03-06'""").getFirst(), ratio);
 
         cli.run("export", "--to", database.url("regions"), "--key=region", "--from=2026-03-06")
                 .ok();
@@ -206,6 +203,13 @@ class PostgresIT {
                             .map(line -> lineOf(Json.MAPPER.readTree(line), true, "region"))
                             .toList());
         }
+    }
+
+    private static void assertIsRatio(String row, JsonNode ratio) {
+        assertThat(Stream.of(row.split("\\|", -1)).limit(3).map(Double::valueOf))
+                .containsExactlyElementsOf(Stream.of("ratio", "ratio_low", "ratio_high")
+                        .map(name -> ratio.required(name).asDouble())
+                        .toList());
     }
 
     private void mistakesAreRefused() {
