@@ -32,8 +32,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -157,22 +157,26 @@ final class ImportCommand implements Callable<Integer> {
         String advice = " Check the input, and try --field and the other options with 'hushcount send --dry-run'.";
         List<String> unread = events.filesWithoutEvents();
         if (!unread.isEmpty()) {
-            throw new Failure("nothing was imported: %s has invalid records and no valid one%s.%s Give --leave-out if it holds no events."
-                    .formatted(
-                            unread.getFirst(),
-                            unread.size() == 1 ? "" : ", as have " + (unread.size() - 1) + " more files",
-                            advice));
+            throw new Failure(
+                    "nothing was imported: %s has invalid records and no valid one%s.%s Give --leave-out if it holds no events."
+                            .formatted(
+                                    unread.getFirst(),
+                                    unread.size() == 1 ? "" : ", as have " + (unread.size() - 1) + " more files",
+                                    advice));
         }
         Map<LocalDate, String> doubts = new TreeMap<>();
         days().stream()
                 .filter(day -> !imported.contains(day) && !accepted.contains(day))
                 .forEach(day -> events.doubtAbout(day).ifPresent(doubt -> doubts.put(day, day + " " + doubt)));
         if (!doubts.isEmpty()) {
-            throw new Failure("nothing was imported: %s.%s If that is all there is, leave those days out, or close them for good with --accept %s"
-                    .formatted(
-                            String.join("; ", doubts.values()),
-                            advice,
-                            doubts.keySet().stream().map(LocalDate::toString).collect(Collectors.joining(","))));
+            throw new Failure(
+                    "nothing was imported: %s.%s If that is all there is, leave those days out, or close them for good with --accept %s"
+                            .formatted(
+                                    String.join("; ", doubts.values()),
+                                    advice,
+                                    doubts.keySet().stream()
+                                            .map(LocalDate::toString)
+                                            .collect(Collectors.joining(","))));
         }
     }
 
@@ -209,7 +213,8 @@ final class ImportCommand implements Callable<Integer> {
     }
 
     /** Carries days between the cluster and the throw-away node that counts a stretch. */
-    private record Steps(Api cluster, Path key, ImportRecord record, PastEvents events, LocalDate first) implements PastEvents.Steps {
+    private record Steps(Api cluster, Path key, ImportRecord record, PastEvents events, LocalDate first)
+            implements PastEvents.Steps {
         /** The first plan learns from the day before as the cluster has it. To count that day again would spend a second budget. */
         @Override
         public void begin(LocalCluster standIn) throws IOException {

@@ -108,8 +108,11 @@ final class ImportInput implements PastEvents.Input {
                 .toList();
         return Stream.concat(
                         folders.stream()
-                                .filter(folder -> DAYS_PARTITION.matcher(nameOf(folder)).matches()),
-                        folders.stream().limit(1).filter(folder -> nameOf(folder).contains("=")))
+                                .filter(folder ->
+                                        DAYS_PARTITION.matcher(nameOf(folder)).matches()),
+                        folders.stream()
+                                .limit(1)
+                                .filter(folder -> nameOf(folder).contains("=")))
                 .findFirst();
     }
 
@@ -131,10 +134,11 @@ final class ImportInput implements PastEvents.Input {
 
     private static void requireNone(List<String> passedOver) {
         if (!passedOver.isEmpty()) {
-            throw new Failure("nothing was imported: the input leaves out %s%s. Name them too, or give --leave-out if they hold no events for it."
-                    .formatted(
-                            passedOver.getFirst(),
-                            passedOver.size() == 1 ? "" : " and " + (passedOver.size() - 1) + " more files"));
+            throw new Failure(
+                    "nothing was imported: the input leaves out %s%s. Name them too, or give --leave-out if they hold no events for it."
+                            .formatted(
+                                    passedOver.getFirst(),
+                                    passedOver.size() == 1 ? "" : " and " + (passedOver.size() - 1) + " more files"));
         }
     }
 

@@ -14,8 +14,8 @@ final class LakeLayout {
     private static final Pattern HIDDEN = Pattern.compile("(^|/)[_.]");
 
     /** Hive's files have no ending. */
-    private static final Pattern DATA = Pattern.compile(
-            "(?i)(^|/)[^/.]+$|\\.(parquet|parq|orc|avro|csv|tsv|json|jsonl|ndjson|gz|bz2|snappy|zst)$");
+    private static final Pattern DATA =
+            Pattern.compile("(?i)(^|/)[^/.]+$|\\.(parquet|parq|orc|avro|csv|tsv|json|jsonl|ndjson|gz|bz2|snappy|zst)$");
 
     /** Formats whose folders keep the files of deleted and replaced rows, and whose log alone says which files count. */
     private record TableFormat(String name, String logFolder, String inLogNames) {}
@@ -27,7 +27,8 @@ final class LakeLayout {
             new TableFormat("a Paimon table", "manifest/", "manifest-list-"));
 
     /** A folder of a transactional Hive table. */
-    private static final Pattern HIVE_DELTA = Pattern.compile("/(delete_)?delta_\\d+_\\d+(_\\w+)?/$|/base_\\d+(_v\\d+)?/$");
+    private static final Pattern HIVE_DELTA =
+            Pattern.compile("/(delete_)?delta_\\d+_\\d+(_\\w+)?/$|/base_\\d+(_v\\d+)?/$");
 
     interface Folders {
         /** Whether the folder holds a file whose name passes. */

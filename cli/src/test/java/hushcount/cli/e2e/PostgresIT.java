@@ -166,7 +166,9 @@ class PostgresIT {
         assertThat(rows(blocks.getFirst().replace("hushcount_in(parts, region)", "parts")))
                 .as("as 6.0.0's guide has it")
                 .isEqualTo(answers.getFirst());
-        assertThat(answers.get(1)).hasSize(3).allMatch(row -> row.contains("|null|null|null|") && row.contains("lacks"));
+        assertThat(answers.get(1))
+                .hasSize(3)
+                .allMatch(row -> row.contains("|null|null|null|") && row.contains("lacks"));
         JsonNode ratio = analyst()
                 .read("/v1/ratio?track=hit&type=skip&over.type=play&since=1d&minute=2026-03-06")
                 .require();

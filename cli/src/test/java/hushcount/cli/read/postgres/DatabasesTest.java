@@ -136,8 +136,8 @@ class DatabasesTest extends WithTables {
     void aConnectionThatFallsSilentIsGivenUpAndALongStatementIsNot() throws IOException {
         try (Relay relay = new Relay();
                 Database slow = connect();
-                Database silent = new Database(Address.of(
-                        server.url(schema).replace(":" + server.port(), ":" + relay.door.getLocalPort())))) {
+                Database silent = new Database(
+                        Address.of(server.url(schema).replace(":" + server.port(), ":" + relay.door.getLocalPort())))) {
             silent.prepare();
             relay.cutOffServer();
             CompletableFuture<Void> call = meanwhile(() -> silent.transact(() -> true));

@@ -63,7 +63,8 @@ class GuideTest extends WithTables {
         rows(queryWith("INTO readers").replace("CREATE ROLE harbour LOGIN;", ""));
 
         long week = IntStream.range(0, 7)
-                .mapToLong(day -> StagedSource.figureOf(List.of("t1", "US"), monday + day * DAY, monday + day * DAY + DAY - 1))
+                .mapToLong(day ->
+                        StagedSource.figureOf(List.of("t1", "US"), monday + day * DAY, monday + day * DAY + DAY - 1))
                 .sum();
         assertThat(rowsFor("harbour", "SELECT label, region, figure, quality, days FROM last_week"))
                 .containsExactlyInAnyOrder("Harbour|US|" + week + "|good|7", "Harbour|null|null|unknown|7");
