@@ -79,10 +79,6 @@ record Layout(List<String> fields, String item, Map<String, List<String>> scope)
                 part_early_variance, part_late, part_untimed, part_weight, part_refused_weight, part_unbounded, part_guess,
                 part_withholds_guess, %s, {{event_fields}}, ARRAY[{{bare_others}}]::text[], %s, NULL)::hushcount_parts AS parts""";
 
-    /** The cluster counts those before a period's last minute, and an abandoned day also lacks those after it. */
-    private static final String MISSING_MINUTES =
-            "missing_minutes + %d - (extract(epoch FROM last_minute - first_minute) / 60)::integer";
-
     private static final String SHOWS_RECORD = """
             ({{is_own}} OR (SELECT hushcount_unbound($1, true)) OR NOT c.embargoed AND (SELECT hushcount_unbound($1, false)))""";
 
@@ -103,10 +99,6 @@ record Layout(List<String> fields, String item, Map<String, List<String>> scope)
                 FROM hushcount_starts(current_user, '%1$s') p (start), hushcount_%1$s(current_user, p.start) r) r, {{marks}}
             WHERE (read_via = 'table') = (NOT {{hides_tracks_from_all}} AND hushcount_planned_unbound({{needs_see_ahead}})
                 AND (SELECT hushcount_unbound(current_user, {{needs_see_ahead}})))""";
-
-    private static final String COLUMNS_OF_PERIOD = """
-            {{key}}, %s, {{answer}},
-            %s AS missing_minutes, delayed_as_of, %s""";
 
     /** The second runs as its caller, so that the incidents are the caller's. */
     private static final String FUNCTIONS_OF_TRACK = """
@@ -227,8 +219,11 @@ record Layout(List<String> fields, String item, Map<String, List<String>> scope)
     }
 
     private String columnsOf(Period.Kind kind, String time) {
-        String missing = MISSING_MINUTES.formatted(kind.minutes - 1);
-        return sql(COLUMNS_OF_PERIOD.formatted(time, missing, PARTS.formatted(false, missing, false)));
+        // The cluster counts those before a period's last minute, and an abandoned day also lacks those after it.
+        String missing = "missing_minutes + %d - (extract(epoch FROM last_minute - first_minute) / 60)::integer"
+                .formatted(kind.minutes - 1);
+        return sql("{{key}}, %s, {{answer}}, %s AS missing_minutes, delayed_as_of, %s"
+                .formatted(time, missing, PARTS.formatted(false, missing, false)));
     }
 
     /** The part of a row's key that the events themselves carried. The rest came from the catalogue. */
