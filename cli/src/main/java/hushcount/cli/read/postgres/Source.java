@@ -19,7 +19,7 @@ interface Source {
         void forEach(Consumer<Row> reader);
     }
 
-    /** @param listeners whether it counts listeners, and not events */
+    /** Its counts are of listeners, or else of events. */
     record Row(JsonNode cells, boolean listeners) {}
 
     PublishedDays days(int firstDay);
