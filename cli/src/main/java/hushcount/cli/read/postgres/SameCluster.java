@@ -74,7 +74,8 @@ record SameCluster(Database database, Layout layout, Source source) {
                 published.put(key, count.asLong(Long.MIN_VALUE));
             }
         });
-        return layout.isScopedByCatalogue() || layout.hasNames()
+        boolean mayHideKeys = layout.isScopedByCatalogue() || layout.hasNames();
+        return mayHideKeys
                 ? counts.entrySet().containsAll(published.entrySet())
                 : counts.equals(published);
     }
