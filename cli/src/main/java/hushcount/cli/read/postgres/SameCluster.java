@@ -75,8 +75,6 @@ record SameCluster(Database database, Layout layout, Source source) {
             }
         });
         boolean mayHideKeys = layout.isScopedByCatalogue() || layout.hasNames();
-        return mayHideKeys
-                ? counts.entrySet().containsAll(published.entrySet())
-                : counts.equals(published);
+        return mayHideKeys ? counts.entrySet().containsAll(published.entrySet()) : counts.equals(published);
     }
 }
