@@ -259,27 +259,32 @@ public final class Api {
 
     /** Posts a change with a {@link Ticket}, so that the tries which are given up on the way change nothing when they arrive. */
     public Response order(String path, Object json) {
-        return withTicket(path, posting(JSON, Json.write(json)));
-    }
-
-    /** The same for a file. */
-    public JsonNode order(String path, Path file, Map<String, String> headers) throws IOException {
-        HttpRequest.Builder request = uploading(file);
-        headers.forEach(request::header);
-        return withTicket(path, request).require();
-    }
-
-    private Response withTicket(String path, HttpRequest.Builder request) {
+        HttpRequest.Builder request = posting(JSON, Json.write(json));
         Deadline deadline = Deadline.after(ADMIN_PATIENCE);
         while (true) {
-            Response drawn = whole(patiently(Ticket.PATH, request(), ADMIN_PATIENCE));
-            request.setHeader(Ticket.HEADER, drawn.require().required("ticket").asString());
-            Response answer = whole(patiently(path, request, ADMIN_PATIENCE));
+            Response answer = withNewTicket(path, request);
             if (answer.status() != Ticket.STALE || deadline.passed()) {
                 return answer;
             }
             Deadline.sleep(RETRY_PAUSE);
         }
+    }
+
+    /** The same for a file. It gets no second ticket, since it was written before the change that has overtaken it. */
+    public JsonNode order(String path, Path file, Map<String, String> headers) throws IOException {
+        HttpRequest.Builder request = uploading(file);
+        headers.forEach(request::header);
+        Response answer = withNewTicket(path, request);
+        if (answer.status() == Ticket.STALE) {
+            throw new Failure(file + " was not taken, since another change came first. Send it again if it is still right.");
+        }
+        return answer.require();
+    }
+
+    private Response withNewTicket(String path, HttpRequest.Builder request) {
+        Response drawn = whole(patiently(Ticket.PATH, request(), ADMIN_PATIENCE));
+        request.setHeader(Ticket.HEADER, drawn.require().required("ticket").asString());
+        return whole(patiently(path, request, ADMIN_PATIENCE));
     }
 
     /** One step of a sign-on, at any node. Each try reaches the provider, so tries are at least the pause apart. */

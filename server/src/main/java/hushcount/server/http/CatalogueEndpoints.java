@@ -21,6 +21,10 @@ import hushcount.server.view.Day;
 import hushcount.server.view.StoredCatalogue;
 import hushcount.server.view.View;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedInputStream;
+import java.util.zip.Checksum;
 import java.io.InputStream;
 import java.time.LocalDate;
 import java.util.ArrayList;
@@ -89,7 +93,7 @@ record CatalogueEndpoints(Releases releases, Access access, CatalogueStore store
     }
 
     /** The ticket is older than the view that an update starts from, so the controller refuses it if another change comes between. */
-    private void upload(Exchange exchange, @Nullable Ticket ticket, boolean isUpdate)
+    private void upload(Exchange exchange, Ticket ticket, boolean isUpdate)
             throws IOException, InterruptedException {
         View first = releases.freshView();
         List<Day> days = first.schedule().days();
@@ -134,8 +138,9 @@ record CatalogueEndpoints(Releases releases, Access access, CatalogueStore store
         Scope analysts = new Scope(Map.of(), WatchList.timeOf(now));
         Catalogue before = isUpdate ? updated : replacedIn(first, field);
         List<String> warnings = new ArrayList<>();
-        InputStream body = exchange.body(MOST_BODY_MEBIBYTES, 0);
-        store.store(exchange.bearer().name(), null, ticket, file -> {
+        Checksum content = checksumOfTarget(exchange);
+        InputStream body = new CheckedInputStream(exchange.body(MOST_BODY_MEBIBYTES, 0), content);
+        store.store(exchange.bearer().name(), null, () -> ticket.forContent(content.getValue()), file -> {
             try (CatalogueWriter writer = new CatalogueWriter(file, field, store::requireRoom)) {
                 Room room = new ReadRoom(exchange);
                 CatalogueUpdate update = new CatalogueUpdate(updated, writer, room::reserve);
@@ -156,6 +161,12 @@ record CatalogueEndpoints(Releases releases, Access access, CatalogueStore store
         Map<String, @Nullable Object> answer = description(exchange);
         answer.put("warnings", warnings);
         exchange.reply().json(answer);
+    }
+
+    private static Checksum checksumOfTarget(Exchange exchange) {
+        Checksum checksum = new CRC32C();
+        checksum.update(exchange.request().getHttpURI().getPathQuery().getBytes(StandardCharsets.UTF_8));
+        return checksum;
     }
 
     /** Empty if no node has its file any more, or if it describes another field. */
@@ -179,11 +190,11 @@ record CatalogueEndpoints(Releases releases, Access access, CatalogueStore store
     }
 
     /** It withdraws every item. Earlier days still need their editions, to tell a key that they lacked from one that nobody played. */
-    private void remove(Exchange exchange, @Nullable Ticket ticket) throws IOException {
+    private void remove(Exchange exchange, Ticket ticket) throws IOException {
         Query query = new Query(exchange, Set.of());
         boolean forgets = query.flag("forget");
         query.requireNoMore();
-        store.store(exchange.bearer().name(), null, ticket, file -> {
+        store.store(exchange.bearer().name(), null, () -> ticket.forContent(checksumOfTarget(exchange).getValue()), file -> {
             View view = releases.freshView();
             StoredCatalogue named = view.schedule().catalogue();
             boolean keepsNothing = forgets

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 
@@ -49,7 +50,7 @@ final class StagedCatalogue implements CatalogueStore {
     public void requireRoom(long bytes) {}
 
     @Override
-    public void store(String operator, Instant restoredFrom, Ticket ticket, Draft draft) throws IOException {
+    public void store(String operator, Instant restoredFrom, Supplier<Ticket> ticket, Draft draft) throws IOException {
         Path file = Files.createTempFile(directory, "catalogue", "");
         draft.writeTo(file);
         files.put(file.toString(), CheckedFile.open(file, () -> {}));
