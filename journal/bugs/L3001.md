@@ -20,17 +20,17 @@ Without a library or a restart: on one node that takes a few events a second, se
 
 **Got.** The minute is published with 0. All 1,000 resends are `counted` again, so the listeners' spent points are forgotten too. `status` names no problem.
 If the replica starts once more before it has logged as many entries, it logs `lacks synced entries`, and a cluster of one stays at "no member holds the group's state".
-When it struck the controller's replica, the cluster halted as rolled back, and 58 published minutes gave 503.
+When it struck the controller's replica, the cluster halted as rolled back, and that day's 58 published minutes gave 503.
 
 **How often.** With the library, 2 of 2 on one node and 2 of 2 on three. With the real limit, 3 of 3. The control, a restart without the failure, passed on both.
 
 **Cause.** `RatisRun` starts Ratis with `StartupOption.RECOVER`. Ratis's `StorageImplUtils.getExistingStorageSubs` lists the folder with `File.listFiles()`, which gives null on any error, and takes that for an empty folder.
 `Op.run` then calls `format()`, whose `clearDirectory()` deletes `current/`: the segments, the vote and the days' keys. `ReplicaFiles.recover` has compared the log with `intact-N` before that, so the mark still vouches.
-`EntryLog.openImpl` opens the empty log without comparing it again. After a restart within the process, `Gate.adopt` even lowers the floor that remembered the entries.
+`EntryLog.openImpl` opens the empty log without comparing it again. By reading, after a restart within the process `Gate.adopt` even lowers the floor that remembered the entries.
 
-By reading, `Directories.list` is a twin: it gives an empty list whenever `Files.isDirectory` is false, which a failed `stat` is too.
+H3003 is a twin in hushcount's own code.
 
 **An idea for the fix.** Never let Ratis format: give it a storage whose `initialize` only locks, or keep the log and keys outside the folder that it clears.
-Let `EntryLog.openImpl` fail unless the log ends at the entry that the recovery found. Let `Directories.list` give nothing only for `NoSuchFileException`.
+Let `EntryLog.openImpl` fail unless the log ends at the entry that the recovery found.
 
 Open.
