@@ -12,7 +12,7 @@
 
 **Expected and got.** 500, or a failure with the offsets left alone. The first run has 500 `early`, commits the topic's end, exits with 0, and says to "send them" later. The second reads nothing and exits with 0. The count is 0. Resetting the group's offsets would bring them back until they are late, but nothing says so.
 
-**How often.** 3 of 3 runs. **Control.** Four minutes ahead, all 500 count.
+**How often.** 2 of 2 runs. **Control.** Four minutes ahead, all 500 count.
 
 **Cause.** `Batch.settle` gives `Receipt.FINAL` for `early`. `TopicRecords` takes the options as proven by any record that parses, so the guard on the first 100 records does not see a wrong zone. `SendCommand.upload` fails only for late events, and `TimeAdvice.onEarly` is written for files.
 
