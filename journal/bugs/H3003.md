@@ -25,4 +25,6 @@ By reading, `Directories.filesUnder` likewise leaves a file whose `stat` fails o
 
 **An idea for the fix.** Let `Directories.list` open the folder, and give nothing only for `NoSuchFileException` or `NotDirectoryException`. Replace the other uses of `Files.exists`, `isDirectory` and `isRegularFile` that decide about data with a helper that throws when the disk does not say.
 
-Open.
+**Fix.** `Directories.list` opens the folder, and gives nothing only if it is missing. `filesUnder` goes by the attributes that its walk has read, which throws where it cannot. Other uses of `Files.exists` have not been gone through.
+
+**Test.** `FailedListingTest` failed before.
