@@ -21,11 +21,8 @@ import hushcount.server.view.Day;
 import hushcount.server.view.StoredCatalogue;
 import hushcount.server.view.View;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
-import java.util.zip.CRC32C;
-import java.util.zip.CheckedInputStream;
-import java.util.zip.Checksum;
 import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -34,6 +31,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedInputStream;
+import java.util.zip.Checksum;
 import org.jspecify.annotations.Nullable;
 
 /** Stores, updates, describes, searches and removes the catalogue. */
@@ -93,8 +93,7 @@ record CatalogueEndpoints(Releases releases, Access access, CatalogueStore store
     }
 
     /** The ticket is older than the view that an update starts from, so the controller refuses it if another change comes between. */
-    private void upload(Exchange exchange, Ticket ticket, boolean isUpdate)
-            throws IOException, InterruptedException {
+    private void upload(Exchange exchange, Ticket ticket, boolean isUpdate) throws IOException, InterruptedException {
         View first = releases.freshView();
         List<Day> days = first.schedule().days();
         if (days.isEmpty()) {
@@ -194,18 +193,22 @@ record CatalogueEndpoints(Releases releases, Access access, CatalogueStore store
         Query query = new Query(exchange, Set.of());
         boolean forgets = query.flag("forget");
         query.requireNoMore();
-        store.store(exchange.bearer().name(), null, () -> ticket.forContent(checksumOfTarget(exchange).getValue()), file -> {
-            View view = releases.freshView();
-            StoredCatalogue named = view.schedule().catalogue();
-            boolean keepsNothing = forgets
-                    || view.schedule().frozenCatalogues().isEmpty()
-                    || named == null
-                    || store.isLost(named.file());
-            Catalogue replaced = keepsNothing ? Catalogue.EMPTY : storedIn(view);
-            try (CatalogueWriter writer = new CatalogueWriter(file, replaced.field(), store::requireRoom)) {
-                finish(writer, replaced, view, new ReadRoom(exchange));
-            }
-        });
+        store.store(
+                exchange.bearer().name(),
+                null,
+                () -> ticket.forContent(checksumOfTarget(exchange).getValue()),
+                file -> {
+                    View view = releases.freshView();
+                    StoredCatalogue named = view.schedule().catalogue();
+                    boolean keepsNothing = forgets
+                            || view.schedule().frozenCatalogues().isEmpty()
+                            || named == null
+                            || store.isLost(named.file());
+                    Catalogue replaced = keepsNothing ? Catalogue.EMPTY : storedIn(view);
+                    try (CatalogueWriter writer = new CatalogueWriter(file, replaced.field(), store::requireRoom)) {
+                        finish(writer, replaced, view, new ReadRoom(exchange));
+                    }
+                });
         describe(exchange);
     }
 }

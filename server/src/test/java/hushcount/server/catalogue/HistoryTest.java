@@ -67,7 +67,8 @@ class HistoryTest {
         try (CatalogueWriter writer = new CatalogueWriter(folder.resolve("next"), "isrc")) {
             writer.add(List.of("USX1"));
 
-            assertThatThrownBy(() -> writer.finish(counted, Set.of(counted.id()))).hasMessageContaining("--forget");
+            assertThatThrownBy(() -> writer.finish(counted, Set.of(counted.id())))
+                    .hasMessageContaining("--forget");
             writer.finish(counted, Set.of("forgotten"));
         }
     }

@@ -26,6 +26,7 @@ public final class Unprivileged {
         return task.get();
     }
 
+    @SuppressWarnings("restricted") // Java has no other way to the call.
     private static void dropCapabilities() {
         Linker linker = Linker.nativeLinker();
         try (Arena arena = Arena.ofConfined()) {

@@ -39,7 +39,8 @@ public record OrderEnvelope(Object order, @Nullable Ticket ticket, Optional<Stri
      * worked out anew, and may lead to another file, so only its ticket names it: see {@link Ticket#forContent}. */
     public static OrderEnvelope of(Protocol.NewCatalogue order) {
         Optional<String> subject = order.restoredFrom() == null ? Optional.of("catalogue") : Optional.empty();
-        return new OrderEnvelope(Arrays.asList(order.operator(), order.ticket()), order.ticket(), subject, Minutes.PER_DAY);
+        return new OrderEnvelope(
+                Arrays.asList(order.operator(), order.ticket()), order.ticket(), subject, Minutes.PER_DAY);
     }
 
     public Ruling open(Administration admin, Function<Administration, Decision> decider) {

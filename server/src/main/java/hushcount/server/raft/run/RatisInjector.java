@@ -6,31 +6,31 @@ import hushcount.server.raft.log.EntryLog;
 import hushcount.server.raft.standing.Membership;
 import java.io.File;
 import java.io.IOException;
-import java.nio.file.Path;
-import org.apache.ratis.conf.RaftProperties;
-import org.apache.ratis.server.RaftServerConfigKeys;
-import org.apache.ratis.server.storage.RaftStorage;
-import org.apache.ratis.server.storage.StorageImplUtils;
-import org.apache.ratis.util.MemoizedCheckedSupplier;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
+import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
+import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.server.storage.StorageImplUtils;
 import org.apache.ratis.thirdparty.com.google.common.util.concurrent.MoreExecutors;
 import org.apache.ratis.util.JvmPauseMonitor;
 import org.apache.ratis.util.LifeCycle;
+import org.apache.ratis.util.MemoizedCheckedSupplier;
 import org.apache.ratis.util.MemoizedSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +43,9 @@ final class RatisInjector {
      * for an empty one, and then delete the log and the vote to format the folder.
      */
     static void plugStorageInto(RaftServer.Division division, Path replicaDirectory) {
-        File folder = replicaDirectory.resolve(division.getGroup().getGroupId().getUuid().toString()).toFile();
+        File folder = replicaDirectory
+                .resolve(division.getGroup().getGroupId().getUuid().toString())
+                .toFile();
         RaftProperties settings = division.getRaftServer().getProperties();
         try {
             Object state = field(division, "state").get(division);

@@ -57,9 +57,11 @@ class OrderEnvelopeTest {
         deliver(new Protocol.NewCatalogue("root", "first", null, ticket.forContent(1), false));
         deliver(new Protocol.NewCatalogue("root", "later", null, ticket(), false));
 
-        assertThat(deliver(new Protocol.NewCatalogue("root", "first on later", null, ticket.forContent(1), false)).status())
+        assertThat(deliver(new Protocol.NewCatalogue("root", "first on later", null, ticket.forContent(1), false))
+                        .status())
                 .isEqualTo(200);
-        assertThat(deliver(new Protocol.NewCatalogue("root", "other", null, ticket.forContent(2), false)).status())
+        assertThat(deliver(new Protocol.NewCatalogue("root", "other", null, ticket.forContent(2), false))
+                        .status())
                 .isEqualTo(Ticket.STALE);
         assertThat(cluster.state.schedule().catalogue().file()).isEqualTo("later");
     }

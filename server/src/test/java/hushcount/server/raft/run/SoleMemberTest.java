@@ -14,19 +14,19 @@ import hushcount.server.raft.link.GroupLink;
 import hushcount.server.raft.log.ReplicaFiles;
 import hushcount.server.raft.standing.GroupView;
 import hushcount.server.raft.standing.ReplicaStanding;
-import io.prometheus.metrics.core.metrics.Counter;
 import hushcount.server.store.Unprivileged;
+import io.prometheus.metrics.core.metrics.Counter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
-import org.apache.ratis.server.protocol.TermIndex;
-import org.junit.jupiter.api.condition.EnabledOnOs;
-import org.junit.jupiter.api.condition.OS;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Semaphore;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The test's thread plays a {@code Supervisor} that stalls as soon as it has started a run. */
@@ -66,7 +66,8 @@ class SoleMemberTest {
 
             Files.setPosixFilePermissions(files.directory(), PosixFilePermissions.fromString("-wx------"));
             try {
-                Unprivileged.call(() -> new RatisRun(parts, new NumberList(), new GroupView(group.members(), true)).stop());
+                Unprivileged.call(
+                        () -> new RatisRun(parts, new NumberList(), new GroupView(group.members(), true)).stop());
             } finally {
                 Files.setPosixFilePermissions(files.directory(), PosixFilePermissions.fromString("rwx------"));
             }
