@@ -220,6 +220,10 @@ public final class EventLayout {
         return mayBeAbsent(source) || isFreeText(source);
     }
 
+    boolean takesArrays() {
+        return takesArrays;
+    }
+
     boolean takesArray(int source) {
         return takesArrays && isFreeText(source);
     }

@@ -71,8 +71,49 @@ class CatalogueImportTest extends WithStagedNode {
     void aNameInBracketsAmongOthersStaysANameWithAWarning() throws Exception {
         assertThat(warnings("", "track,artist\nhit,[unknown]\nhit,Ada")).contains("[unknown]", "'artist=[]'");
         assertThat(groups("artist")).containsExactlyInAnyOrder("[unknown]", "Ada");
-        assertThat(warnings("", "track,artist\nhit,\"[{'name': 'Ada'}]\"")).contains("export their names alone");
-        assertThat(warnings("", "track,album\nhit,['Low Tide']")).contains("'album=[]'");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '!', quoteCharacter = '`', textBlock = """
+            artist ! "[{'name': 'Ada'}]" ! export the names alone
+            album ! ['Low Tide'] ! 'album=[]'
+            label ! {Domino} ! 'label=[]'
+            artist ! "[Ada, Bo]" ! 'artist=[]'
+            artist ! [np.str_('Ada')] ! 'artist=[]'
+            artist ! "WrappedArray(Ada, Bo)" ! export the names alone
+            artist ! ['Guns N' Roses'] ! export the names alone
+            """)
+    void aNameThatLooksLikeAProgramsPrintoutIsRefusedUntilItIsCalledAName(String column, String cell, String advice)
+            throws Exception {
+        String file = "track," + column + "\nb-side,Cy\nhit," + cell;
+
+        assertThat(store("", file).refusal()).contains("line 3", advice);
+        assertThat(store("?split_" + column + "=", file).status()).isEqualTo(200);
+    }
+
+    @Test
+    void clickHousesListsAreUnescapedOnce() throws Exception {
+        store("?csv=backslashes", "track\ttitle\tartist\nhit\tDon\\'t Cry\t['Guns N\\' Roses','AC\\\\DC']");
+
+        assertThat(groups("artist")).containsExactlyInAnyOrder("Guns N' Roses", "AC\\DC");
+        assertThat(groups("title")).containsExactly("Don't Cry");
+    }
+
+    @Test
+    void postgresqlsBareNamesMayFirstComeAfterManyQuotedOnes() throws Exception {
+        String quoted = IntStream.range(0, 300)
+                .mapToObj(n -> "t" + n + ",\"{\"\"Anchor Records\"\"}\"\n")
+                .collect(Collectors.joining());
+
+        assertThat(warnings("", "track,label\n" + quoted + "hit,{Domino}\nhit,{[unknown]}")).isEmpty();
+        assertThat(groups("label")).containsExactlyInAnyOrder("Domino", "[unknown]");
+    }
+
+    @Test
+    void numPysNumbersAreIds() throws Exception {
+        store("", "track,artist,artist_id\nhit,['Ada' 'Bo'],[ 9 12]\nhit,['Cy'],[13.]");
+
+        assertThat(groups("artist_id")).containsExactlyInAnyOrder("9", "12", "13");
     }
 
     @Test
@@ -118,7 +159,7 @@ class CatalogueImportTest extends WithStagedNode {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"NULL", "\\N", "None", "nan", "#N/A", "[]"})
+    @ValueSource(strings = {"NULL", "\\N", "None", "nan", "#N/A", "[]", "character(0)"})
     void aDumpsNullIsNoArtist(String cell) throws Exception {
         JsonNode stored = store("", "track,title,artist\nhit,One," + cell).json();
 

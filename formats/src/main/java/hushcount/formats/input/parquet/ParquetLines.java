@@ -62,7 +62,7 @@ public final class ParquetLines extends InputStream {
         String writer = file.getFileMetaData().getCreatedBy();
         file.setRequestedSchema(chosen);
         columns = new ColumnIOFactory(writer).getColumnIO(chosen, whole);
-        rowJson = new RowJson(chosen, new ValueJson(json, writer), json);
+        rowJson = new RowJson(chosen, new ValueJson(json, file.getFileMetaData()), json);
     }
 
     /** False for a pipe, which is not touched: Parquet's index is at its end. */
@@ -177,7 +177,7 @@ public final class ParquetLines extends InputStream {
                 return ByteBuffer.allocate(0);
             }
             leftInGroup = pages.getRowCount();
-            group = columns.getRecordReader(pages, rowJson);
+            group = columns.getRecordReader(new FilledPages(pages), rowJson);
         }
         lines.reset();
         int rows = 0;
