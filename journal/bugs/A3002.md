@@ -23,12 +23,6 @@
 
 Events of the next day that were acknowledged before the order are dropped in the same way. recovery.md allows that, but does not say that the order can take events from a day that goes on.
 
-<<<<<<< HEAD
-**An idea for the fix.** Once the origin has changed during a request, take back every acknowledgement unless its minute is before the new origin and published. A needless `retry` is safe.
-
-Open.
-=======
 **Fix.** A write-off during a request withdraws all of its acknowledgements, whatever their minutes, as for [A2906](A2906.md). A needless `retry` is safe. The manual now names the next day's events.
 
 **Test.** `EndedAccessTest.anAnswerAcknowledgesNothingOfADayThatWasAbandonedMeanwhile`, with an origin that begins before the event's minute.
->>>>>>> next

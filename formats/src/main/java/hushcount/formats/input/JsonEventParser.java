@@ -175,7 +175,8 @@ public final class JsonEventParser {
             if (layout.listsKeys() && depth == 1 && (name.equals("stddev") || name.equals("movement_low"))) {
                 event.noteFromAnswer();
             }
-            read(layout.listsKeys() && depth == 1 ? looseNames.member(name) : wanted.named(name), next(), depth);
+            JsonToken token = next();
+            read(layout.listsKeys() && depth == 1 ? looseNames.member(name, token == JsonToken.VALUE_NULL) : wanted.named(name), token, depth);
         }
     }
 

@@ -36,7 +36,7 @@ final class LooseNames {
     }
 
     /** What is wanted of a member of the outermost object. */
-    Wanted member(String name) {
+    Wanted member(String name, boolean isNull) {
         Wanted exact = layout.paths().named(name);
         if (exact.isValue() && !foundExactly.get(exact.source)) {
             foundExactly.set(exact.source);
@@ -46,14 +46,14 @@ final class LooseNames {
             return exact;
         }
         Meaning meaning = meaningOf(name);
-        otherName = meaning.meant == EventLayout.UNREAD ? otherName : name;
+        otherName = meaning.meant == EventLayout.UNREAD || isNull ? otherName : name;
         return meaning.spelt.isValue() && !foundExactly.get(meaning.spelt.source) ? meaning.spelt : Wanted.NOTHING;
     }
 
     void endRecord() {
         if (otherName != null) {
             int source = meaningOf(otherName).meant;
-            if (!event.has(source)) {
+            if (event.value(source).length <= 0 && event.itemsOf(source).isEmpty()) {
                 event.refuse(source, layout.adviceIfMeant(source, otherName));
             }
         }

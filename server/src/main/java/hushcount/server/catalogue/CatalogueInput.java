@@ -47,7 +47,7 @@ public record CatalogueInput(
 
     /** What else a column of release dates is called, in lower case and without spaces or punctuation. */
     private static final Pattern OTHER_NAME_OF_RELEASED = Pattern.compile(
-            ".*(released?|street|embargo)(date|day|time|year|at$|on$|ts$|dt$|utc|until).*|(date|time)(of)?released?");
+            ".*(released|embargo|(release|street)(date|day|time|year|at$|on$|ts$|dt$|utc)).*|(date|time)(of)?release");
 
     /** Takes the records as rows: the item, and then each of {@link Catalogue#DETAILS}. */
     public interface Sink {
@@ -222,6 +222,11 @@ public record CatalogueInput(
             } catch (BadInputException e) {
                 throw new BadInputException("line %d: \"released\" (%s) %s".formatted(line, text, e.getMessage()));
             }
+        }
+        // Which of its names go with which date cannot be known, and each would be shown from the earliest.
+        if (read.stream().distinct().count() > 1 && read.stream().anyMatch(dates::mayBeToCome)) {
+            throw new BadInputException(
+                    "line %d: \"released\" has several dates, and one is still to come. Give a record for each".formatted(line));
         }
         return read;
     }

@@ -103,9 +103,12 @@ final class ListCells {
 
     /** Titles and albums are freer, so there only a list of quoted names is taken for one. */
     private boolean isPrintout(String name) {
-        return separator != null || holdsBareLists
-                ? PrintedLists.isPrintout(name)
-                : !isChosen && name.matches("(?s)[\\[{].+") && PrintedLists.withQuotes(name).filter(names -> !names.isEmpty()).isPresent();
+        if (separator != null || holdsBareLists) {
+            return PrintedLists.isPrintout(name);
+        }
+        return !isChosen
+                && name.matches("(?s)[\\[{].+")
+                && PrintedLists.withQuotes(name).filter(names -> !names.isEmpty()).isPresent();
     }
 
     private List<String> namesIn(String cell, long line) throws BadInputException {

@@ -125,6 +125,11 @@ final class ReleaseDates {
         return date;
     }
 
+    /** For a date that {@link #read} gave. */
+    boolean mayBeToCome(String date) {
+        return date.compareTo(today.toString()) > 0;
+    }
+
     /** Nothing if it is no date, or has a zone that cannot be read. */
     private Optional<String> parse(String text) throws BadInputException {
         try {

@@ -39,14 +39,15 @@ public record UndatedRecords(Catalogue stored, Scope analysts, boolean newOnesNe
         out.add(cells);
     }
 
-    /** A track that is out may also have a hidden record, such as that of a coming album. */
+    /** A track that is out may have a hidden record too, or be given one, such as that of a coming album. */
     private boolean mayBeShown(Row row) {
         List<Row> rows = stored.rowsOf(row.item());
-        List<Row> shown = rows.stream().filter(analysts::isReleased).toList();
-        return shown.size() == rows.size()
-                ? !shown.isEmpty() || !newOnesNeedDates
-                : shown.stream()
-                        .anyMatch(one -> one.names().toList().equals(row.names().toList()));
+        if (rows.stream().allMatch(analysts::isReleased)) {
+            return !newOnesNeedDates || rows.stream().anyMatch(one -> one.get("album").equals(row.get("album")));
+        }
+        return rows.stream()
+                .filter(analysts::isReleased)
+                .anyMatch(one -> one.names().toList().equals(row.names().toList()));
     }
 
     @Override

@@ -74,6 +74,8 @@ class EmbargoFailsShutTest extends WithStagedNode {
             {"track":"old","title":"Old","released":"1999"}|{"track":"soon","title":"Secret"} ! "soon"
             {"track":"new","title":"Secret","released":null} ! "new" has no "released"
             track,title,released|soon,Secret,2026-04-01|soon,Secret Too, ! "soon" has no "released"
+            track,title,album,released|old,Old,,1999|old,Old,Secret, ! "old" has no "released"
+            track,title,album,released|old,Old,Low Tide; Secret,1999; 2026-04-01 ! a record for each
             track,title,released|new,Secret,0026-04-01 ! year of four digits
             track,title,released|new,Secret,2026-03-06 21:00 ! no offset from UTC
             """)
@@ -104,7 +106,7 @@ class EmbargoFailsShutTest extends WithStagedNode {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"release_date", "Release Date", "releasedAt", "date_released", "street_date"})
+    @ValueSource(strings = {"release_date", "Release Date", "releasedAt", "date_released", "street_date", "album_released", "embargoed_until"})
     void aFirstCatalogueWithItsDatesUnderAnotherNameIsRefused(String name) throws Exception {
         node.post("operator", "/v1/catalogue/remove", "application/json", "");
         String csv = "track,title," + name + "|new,Secret,2026-04-01";
@@ -118,6 +120,15 @@ class EmbargoFailsShutTest extends WithStagedNode {
                     .isEqualTo(200);
             assertThat(shown()).doesNotContain("Secret");
         }
+    }
+
+    @Test
+    void aNullDoesNotStandForADateUnderAnotherName() throws Exception {
+        node.post("operator", "/v1/catalogue/remove", "application/json", "");
+        String record = "{\"track\":\"new\",\"released\":null,\"release_date\":%s}";
+
+        assertThat(send("", record.formatted("\"2026-04-01\"")).refusal()).contains("release_date");
+        assertThat(send("", record.formatted("null")).status()).isEqualTo(200);
     }
 
     @Test
