@@ -97,7 +97,10 @@ class PricesTest {
             Prices prices = choose(day, track -> Math.round((double) zipf(track) * Math.sqrt(points / 2400.0)), EVENTS)
                     .prices();
 
-            assertThat(IntStream.range(0, LISTED).mapToDouble(track -> Prices.priceOf(prices.stepOf(key(track)))).max().orElseThrow())
+            assertThat(IntStream.range(0, LISTED)
+                            .mapToDouble(track -> Prices.priceOf(prices.stepOf(key(track))))
+                            .max()
+                            .orElseThrow())
                     .as("at %d points", points)
                     .isLessThanOrEqualTo(Math.min(2, points / 48.0));
             pricedDays += prices.isEmpty() ? 0 : 1;

@@ -276,7 +276,8 @@ public final class Api {
         headers.forEach(request::header);
         Response answer = withNewTicket(path, request);
         if (answer.status() == Ticket.STALE) {
-            throw new Failure(file + " was not taken, since another change came first. Send it again if it is still right.");
+            throw new Failure(
+                    file + " was not taken, since another change came first. Send it again if it is still right.");
         }
         return answer.require();
     }

@@ -121,7 +121,14 @@ final class QuestionOptions {
                     CatalogueWriter writer = new CatalogueWriter(file, mainKey.getFirst())) {
                 // A plan hides no record, so no date is still to come.
                 new CatalogueInput(
-                                mainKey.getFirst(), details, Map.of(), Map.of(), null, false, Set.of(), LocalDate.of(9999, 12, 31))
+                                mainKey.getFirst(),
+                                details,
+                                Map.of(),
+                                Map.of(),
+                                null,
+                                false,
+                                Set.of(),
+                                LocalDate.of(9999, 12, 31))
                         .copy(in, writer)
                         .forEach(System.err::println);
                 writer.finish();

@@ -73,7 +73,9 @@ class PlannedHabitsTest {
         // One region's keys share their tallies' noise, so a day may miss more than one in twenty.
         int keys = habits.popularTracks();
         assertThat(totals.outside.get()).as("totals missed on day %d", day).isLessThan(keys / 10);
-        assertThat(totals.farAbove.get()).as("totals far too low on day %d", day).isLessThan(keys / 100 + 1);
+        assertThat(totals.farAbove.get())
+                .as("totals far too low on day %d", day)
+                .isLessThan(keys / 100 + 1);
         assertThat(evenings.outside.get()).as("evenings missed on day %d", day).isLessThan(keys / 10);
         return PlannedDay.after(trial, 1, listed, unlisted, trial.dayAfter(1), 0, List.of());
     }

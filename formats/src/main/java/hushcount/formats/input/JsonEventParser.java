@@ -176,7 +176,12 @@ public final class JsonEventParser {
                 event.noteFromAnswer();
             }
             JsonToken token = next();
-            read(layout.listsKeys() && depth == 1 ? looseNames.member(name, token == JsonToken.VALUE_NULL) : wanted.named(name), token, depth);
+            read(
+                    layout.listsKeys() && depth == 1
+                            ? looseNames.member(name, token == JsonToken.VALUE_NULL)
+                            : wanted.named(name),
+                    token,
+                    depth);
         }
     }
 

@@ -170,12 +170,12 @@ public final class PriceChooser {
         private Ladder ladderAt(double worthOfPoint) {
             int[] steps = new int[CLASSES];
             usedClasses()
-                    .forEach(each -> steps[each] = IntStream.iterate(
-                                    0, this::isAffordable, step -> step + STEP_DISTANCE)
-                            .boxed()
-                            .max(Comparator.comparingDouble(
-                                    step -> shares[each][step] - worthOfPoint * Prices.priceOf(step)))
-                            .orElseThrow());
+                    .forEach(each ->
+                            steps[each] = IntStream.iterate(0, this::isAffordable, step -> step + STEP_DISTANCE)
+                                    .boxed()
+                                    .max(Comparator.comparingDouble(
+                                            step -> shares[each][step] - worthOfPoint * Prices.priceOf(step)))
+                                    .orElseThrow());
             return forecast(steps);
         }
 

@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import hushcount.privacy.Activity;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.KeyCodec;
+import hushcount.privacy.Lookups;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.Prices;
-import hushcount.privacy.Lookups;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -73,11 +73,20 @@ class LookUpsTest {
 
     @Test
     void nothingIsLookedUpInADayThatShowedOnlyListedKeys() {
-        Calibration listedOnly =
-                Calibration.of(Parameters.of(2, 1e-9, Lookups.LISTED, DAY.caps().fixed(), DAY.keys().getFirst().fields(), List.of()));
+        Calibration listedOnly = Calibration.of(Parameters.of(
+                2,
+                1e-9,
+                Lookups.LISTED,
+                DAY.caps().fixed(),
+                DAY.keys().getFirst().fields(),
+                List.of()));
         List<byte[]> asked = new ArrayList<>();
 
-        afterTwoMarkets(DAY).lookUp(new LookUps(listedOnly, Prices.NONE, (keys, _) -> asked.addAll(keys)), () -> Stream.of("near"), 1);
+        afterTwoMarkets(DAY)
+                .lookUp(
+                        new LookUps(listedOnly, Prices.NONE, (keys, _) -> asked.addAll(keys)),
+                        () -> Stream.of("near"),
+                        1);
 
         assertThat(asked).isEmpty();
     }

@@ -226,7 +226,8 @@ public record CatalogueInput(
         // Which of its names go with which date cannot be known, and each would be shown from the earliest.
         if (read.stream().distinct().count() > 1 && read.stream().anyMatch(dates::mayBeToCome)) {
             throw new BadInputException(
-                    "line %d: \"released\" has several dates, and one is still to come. Give a record for each".formatted(line));
+                    "line %d: \"released\" has several dates, and one is still to come. Give a record for each"
+                            .formatted(line));
         }
         return read;
     }

@@ -67,7 +67,8 @@ final class ListCells {
                 firstCells.filter(cell -> !cell.isEmpty()).distinct().toList();
         beganWithLists = separator != null
                 && !filled.isEmpty()
-                && filled.stream().allMatch(cell -> PrintedLists.withQuotes(cell).isPresent());
+                && filled.stream()
+                        .allMatch(cell -> PrintedLists.withQuotes(cell).isPresent());
         holdsBareLists |= separator != null
                 && filled.size() > 1
                 && !beganWithLists
@@ -93,7 +94,9 @@ final class ListCells {
                                         line,
                                         column,
                                         name.replaceAll("\\p{Cntrl}", "?"),
-                                        name.equals(cell) && PrintedLists.inAnyForm(cell).isPresent()
+                                        name.equals(cell)
+                                                        && PrintedLists.inAnyForm(cell)
+                                                                .isPresent()
                                                 ? "--split '" + column + "=[]'"
                                                 : "export the names alone, as in Ada; Bo"));
             }
@@ -108,13 +111,17 @@ final class ListCells {
         }
         return !isChosen
                 && name.matches("(?s)[\\[{].+")
-                && PrintedLists.withQuotes(name).filter(names -> !names.isEmpty()).isPresent();
+                && PrintedLists.withQuotes(name)
+                        .filter(names -> !names.isEmpty())
+                        .isPresent();
     }
 
     private List<String> namesIn(String cell, long line) throws BadInputException {
         Optional<List<String>> listed = PrintedLists.ofNumbers(cell)
                 .filter(_ -> Catalogue.NAME_COLUMNS.containsKey(column))
-                .or(() -> holdsBareLists || beganWithLists ? PrintedLists.inAnyForm(cell) : PrintedLists.withQuotes(cell));
+                .or(() -> holdsBareLists || beganWithLists
+                        ? PrintedLists.inAnyForm(cell)
+                        : PrintedLists.withQuotes(cell));
         if (listed.isPresent() && (holdsBareLists || separator != null)) {
             return cleaned(listed.get().stream());
         }

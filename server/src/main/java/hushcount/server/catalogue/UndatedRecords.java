@@ -43,7 +43,8 @@ public record UndatedRecords(Catalogue stored, Scope analysts, boolean newOnesNe
     private boolean mayBeShown(Row row) {
         List<Row> rows = stored.rowsOf(row.item());
         if (rows.stream().allMatch(analysts::isReleased)) {
-            return !newOnesNeedDates || rows.stream().anyMatch(one -> one.get("album").equals(row.get("album")));
+            return !newOnesNeedDates
+                    || rows.stream().anyMatch(one -> one.get("album").equals(row.get("album")));
         }
         return rows.stream()
                 .filter(analysts::isReleased)

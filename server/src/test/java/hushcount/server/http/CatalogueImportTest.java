@@ -105,7 +105,8 @@ class CatalogueImportTest extends WithStagedNode {
                 .mapToObj(n -> "t" + n + ",\"{\"\"Anchor Records\"\"}\"\n")
                 .collect(Collectors.joining());
 
-        assertThat(warnings("", "track,label\n" + quoted + "hit,{Domino}\nhit,{[unknown]}")).isEmpty();
+        assertThat(warnings("", "track,label\n" + quoted + "hit,{Domino}\nhit,{[unknown]}"))
+                .isEmpty();
         assertThat(groups("label")).containsExactlyInAnyOrder("Domino", "[unknown]");
     }
 

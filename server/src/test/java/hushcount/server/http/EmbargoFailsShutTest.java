@@ -106,7 +106,16 @@ class EmbargoFailsShutTest extends WithStagedNode {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"release_date", "Release Date", "releasedAt", "date_released", "street_date", "album_released", "embargoed_until"})
+    @ValueSource(
+            strings = {
+                "release_date",
+                "Release Date",
+                "releasedAt",
+                "date_released",
+                "street_date",
+                "album_released",
+                "embargoed_until"
+            })
     void aFirstCatalogueWithItsDatesUnderAnotherNameIsRefused(String name) throws Exception {
         node.post("operator", "/v1/catalogue/remove", "application/json", "");
         String csv = "track,title," + name + "|new,Secret,2026-04-01";

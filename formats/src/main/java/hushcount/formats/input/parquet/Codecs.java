@@ -62,7 +62,8 @@ final class Codecs implements CompressionCodecFactory {
 
     /** Under this name Hadoop writes frames, which begin with a size that fits the page, and fastparquet one bare block. */
     private static int inflateEitherLz4(byte[] in, byte[] page) throws IOException {
-        boolean isFramed = in.length > Integer.BYTES && Integer.compareUnsigned(ByteBuffer.wrap(in).getInt(), page.length) <= 0;
+        boolean isFramed = in.length > Integer.BYTES
+                && Integer.compareUnsigned(ByteBuffer.wrap(in).getInt(), page.length) <= 0;
         return isFramed
                 ? fill(new Lz4HadoopStreams().createInputStream(new ByteArrayInputStream(in)), page)
                 : ofBlocks(new Lz4Decompressor()).inflate(in, page);

@@ -8,27 +8,27 @@ import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.LocalDate;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.time.zone.ZoneRules;
 import java.util.Arrays;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import org.apache.parquet.hadoop.metadata.FileMetaData;
 import org.apache.parquet.io.api.Binary;
 import org.apache.parquet.io.api.PrimitiveConverter;
 import org.apache.parquet.schema.LogicalTypeAnnotation.DateLogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.DecimalLogicalTypeAnnotation;
+import org.apache.parquet.schema.LogicalTypeAnnotation.Float16LogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.IntLogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.StringLogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.TimestampLogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.UUIDLogicalTypeAnnotation;
 import org.apache.parquet.schema.PrimitiveType;
 import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
-import java.time.Instant;
-import java.time.ZoneId;
-import java.time.ZoneOffset;
-import java.time.zone.ZoneRules;
-import org.apache.parquet.hadoop.metadata.FileMetaData;
-import org.apache.parquet.schema.LogicalTypeAnnotation.Float16LogicalTypeAnnotation;
 import tools.jackson.core.JsonGenerator;
 
 /** Writes Parquet's single values as JSON, so that an id or a time reads as it would in a file of text. */
@@ -144,10 +144,13 @@ final class ValueJson {
             return value -> {
                 ByteBuffer parts = value.toByteBuffer().order(ByteOrder.LITTLE_ENDIAN);
                 long nanos = parts.getLong();
-                long seconds =
-                        (parts.getInt() - JULIAN_DAY_OF_1970) * SECONDS_PER_DAY + Math.floorDiv(nanos, NANOS_PER_SECOND);
+                long seconds = (parts.getInt() - JULIAN_DAY_OF_1970) * SECONDS_PER_DAY
+                        + Math.floorDiv(nanos, NANOS_PER_SECOND);
                 times.write(
-                        seconds + hivesZone.getOffset(Instant.ofEpochSecond(seconds)).getTotalSeconds(),
+                        seconds
+                                + hivesZone
+                                        .getOffset(Instant.ofEpochSecond(seconds))
+                                        .getTotalSeconds(),
                         Math.floorMod(nanos, NANOS_PER_SECOND));
             };
         }
@@ -160,7 +163,10 @@ final class ValueJson {
                     json.writeString(new UUID(halves.getLong(), halves.getLong()).toString());
                 };
             case Float16LogicalTypeAnnotation _ -> this::writeBytes;
-            case null -> type.getPrimitiveTypeName() == PrimitiveTypeName.FIXED_LEN_BYTE_ARRAY ? this::writeUntyped : this::writeText;
+            case null ->
+                type.getPrimitiveTypeName() == PrimitiveTypeName.FIXED_LEN_BYTE_ARRAY
+                        ? this::writeUntyped
+                        : this::writeText;
             default -> this::writeText;
         };
     }
@@ -187,7 +193,9 @@ final class ValueJson {
 
     /** Bytes that are no text become an object, which spoils its row only if that column is read. */
     private void writeBytes(Binary value) {
-        json.writeStartObject().writeBinaryProperty("base64", value.getBytesUnsafe()).writeEndObject();
+        json.writeStartObject()
+                .writeBinaryProperty("base64", value.getBytesUnsafe())
+                .writeEndObject();
     }
 
     /** pandas stores a column of integers as doubles once it has a gap, and the gap may be NaN. Unlike text, 77.0 is then surely 77. */

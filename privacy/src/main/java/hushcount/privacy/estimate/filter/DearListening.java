@@ -30,7 +30,9 @@ final class DearListening {
         // Points run out as the day goes on, so an evening's hour loses more than the day does.
         int from = Anchors.through(Math.max(MIDNIGHT, Math.min(since, minute - LEAST_MINUTES)));
         double points = caps.points() / HEAVIER;
-        return Math.max(timesFewer(demand, points, dearer, MIDNIGHT, minute), timesFewer(demand, points, dearer, from, minute))
+        return Math.max(
+                        timesFewer(demand, points, dearer, MIDNIGHT, minute),
+                        timesFewer(demand, points, dearer, from, minute))
                 - 1;
     }
 

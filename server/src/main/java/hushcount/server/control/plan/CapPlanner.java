@@ -97,7 +97,9 @@ public final class CapPlanner {
                             minutes)
                     .thenApply(keys -> MeasuredDay.published(
                             published.day().plan().calibration(),
-                            keys.stream().map(key -> key.count(minutes.length - 1)).toList(),
+                            keys.stream()
+                                    .map(key -> key.count(minutes.length - 1))
+                                    .toList(),
                             keys.getFirst().count(0)));
         }
         return measured().map(MeasuredDay::activity).orElse(null);

@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Activity;
+import hushcount.privacy.Calibration;
 import hushcount.privacy.Caps;
+import hushcount.privacy.DayPlan;
 import hushcount.privacy.Fitting;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.Repeats;
 import hushcount.privacy.SelfSetting;
 import hushcount.privacy.TallyRule;
+import hushcount.privacy.adaptive.CapChooser;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.control.PaperCluster;
 import hushcount.server.control.release.Agreement;
@@ -20,12 +23,7 @@ import hushcount.server.ledger.ListenerSize;
 import hushcount.server.settings.Lateness;
 import hushcount.server.settings.Settings;
 import hushcount.server.settings.SettingsToml;
-import hushcount.privacy.adaptive.CapChooser;
-import hushcount.privacy.Calibration;
-import hushcount.privacy.DayPlan;
 import hushcount.server.view.Day;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
@@ -39,6 +37,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The cluster's first whole day has a plan, and the next one's is due. */
@@ -57,7 +56,8 @@ class CapPlannerTest {
     private final CapPlanner planner = new CapPlanner(
             stub(Environment.class, _ -> this.nanos),
             stub(CounterReader.class, arguments -> {
-                assertThat((int[]) arguments[3]).containsExactly(MIDNIGHT + CapChooser.MORNING, MIDNIGHT + Activity.MINUTE);
+                assertThat((int[]) arguments[3])
+                        .containsExactly(MIDNIGHT + CapChooser.MORNING, MIDNIGHT + Activity.MINUTE);
                 lookUps.add(new CompletableFuture<>());
                 return lookUps.getLast();
             }),
@@ -122,7 +122,12 @@ class CapPlannerTest {
     void aGuessFallsOnlyAfterADayWhoseTrafficHadBegunInTheMorning(long timesAsMany, int points) {
         Day today = cluster.state.schedule().days().getLast();
         Calibration guess = Calibration.of(CapChooser.firstDay(Parameters.DEFAULT));
-        Day guessed = new Day(new DayPlan(today.number(), guess, today.plan().secret()), today.lateness(), today.earliness(), false, null)
+        Day guessed = new Day(
+                        new DayPlan(today.number(), guess, today.plan().secret()),
+                        today.lateness(),
+                        today.earliness(),
+                        false,
+                        null)
                 .orWith(today.counterShards(), today.firstMinute());
         cluster.commit(cluster.state.with(cluster.state.schedule().with(guessed)));
         publish(Activity.MINUTE + 1);
