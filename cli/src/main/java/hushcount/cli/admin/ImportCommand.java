@@ -84,7 +84,8 @@ final class ImportCommand implements Callable<Integer> {
             names = "--accept",
             paramLabel = "DAY",
             split = ",",
-            description = "Import this day although it has no events, far fewer than the next or last, or many invalid records.")
+            description =
+                    "Import this day although it has no events, far fewer than the next or last, or many invalid records.")
     List<LocalDate> accepted = List.of();
 
     @Mixin

@@ -33,7 +33,8 @@ final class ImportInput implements PastEvents.Input {
     private final Map<String, BucketFiles> objects = new LinkedHashMap<>();
 
     /** @param leftOut patterns of files that are neither read nor missed */
-    ImportInput(List<String> sources, List<String> leftOut, List<LocalDate> days, Bucket.Opener buckets) throws IOException {
+    ImportInput(List<String> sources, List<String> leftOut, List<LocalDate> days, Bucket.Opener buckets)
+            throws IOException {
         isLeftOut = leftOut.stream().map(LakeLayout::partsMatcherOf).reduce(_ -> false, Predicate::or);
         Set<String> named = new TreeSet<>();
         Set<String> meant = new TreeSet<>();

@@ -27,7 +27,8 @@ final class LakeLayout {
     private static final List<TableFormat> TABLE_FORMATS = List.of(
             new TableFormat("a Delta table", "_delta_log/", ""),
             new TableFormat("a Hudi table", ".hoodie/", ""),
-            new TableFormat("an Iceberg table", "metadata/", "(^|/)(v\\d+|\\d+-[^/]+)(\\.gz)?\\.metadata\\.json(\\.gz)?$"),
+            new TableFormat(
+                    "an Iceberg table", "metadata/", "(^|/)(v\\d+|\\d+-[^/]+)(\\.gz)?\\.metadata\\.json(\\.gz)?$"),
             new TableFormat("a Paimon table", "manifest/", "manifest-list-"));
 
     /** A folder of a transactional Hive table. */
@@ -88,7 +89,9 @@ final class LakeLayout {
             return Optional.of("a part of a transactional Hive table");
         }
         for (TableFormat format : TABLE_FORMATS) {
-            if (folders.holds(folder + format.logFolder(), Pattern.compile(format.inLogNames()).asPredicate())) {
+            if (folders.holds(
+                    folder + format.logFolder(),
+                    Pattern.compile(format.inLogNames()).asPredicate())) {
                 return Optional.of(format.name());
             }
         }

@@ -40,7 +40,8 @@ class ImportInputTest {
     void aStarStandsForAPartOfOneNameAndMarkersAreNoData() throws IOException {
         Stream.of("_SUCCESS", ".a.parquet.crc", "a.parquet.crc", "_temporary/0/c.parquet", "notes.md")
                 .forEach(name -> names.add("lake/plays/dt=2026-03-04/" + name));
-        names.addAll(List.of("lake/plays/tracks.csv", "lake/metadata/track_metadata.json", "lake/other/_delta_log/0.json"));
+        names.addAll(
+                List.of("lake/plays/tracks.csv", "lake/metadata/track_metadata.json", "lake/other/_delta_log/0.json"));
 
         assertThat(read(inBucket(PATTERN))).containsExactly(FIRST, SECOND);
         assertThat(read(onDisk())).containsExactly(FIRST, SECOND);
@@ -114,7 +115,11 @@ class ImportInputTest {
                 new Class<?>[] {Bucket.class},
                 (_, method, given) ->
                         method.getName().equals("list") ? list((String) given[0]) : download((String) given[0]));
-        return new ImportInput(List.of("s3://store/" + pattern + "?region=eu-west-1"), List.of(leftOut), List.of(LocalDate.parse("2026-03-03")), _ -> bucket);
+        return new ImportInput(
+                List.of("s3://store/" + pattern + "?region=eu-west-1"),
+                List.of(leftOut),
+                List.of(LocalDate.parse("2026-03-03")),
+                _ -> bucket);
     }
 
     private NavigableMap<String, Long> list(String prefix) {
@@ -133,7 +138,10 @@ class ImportInputTest {
             Files.writeString(disk.resolve(name), name);
         }
         return new ImportInput(
-                List.of(disk.resolve(FIRST).toString(), disk.resolve(SECOND).toString()), List.of(leftOut), List.of(LocalDate.parse("2026-03-03")), null);
+                List.of(disk.resolve(FIRST).toString(), disk.resolve(SECOND).toString()),
+                List.of(leftOut),
+                List.of(LocalDate.parse("2026-03-03")),
+                null);
     }
 
     private static List<String> read(ImportInput input) throws IOException {
