@@ -12,6 +12,7 @@ import hushcount.server.control.link.RosterKeeper;
 import hushcount.server.control.link.RosterOffers;
 import hushcount.server.control.orders.Administration;
 import hushcount.server.control.orders.Auditing;
+import hushcount.server.control.orders.HaltRules;
 import hushcount.server.control.orders.LeaseBook;
 import hushcount.server.control.orders.OrderEnvelope;
 import hushcount.server.control.orders.Protocol;
@@ -27,6 +28,7 @@ import hushcount.server.control.salt.SaltKeeper;
 import hushcount.server.control.state.ControllerCopies;
 import hushcount.server.control.state.ControllerMachine;
 import hushcount.server.control.state.ControllerState;
+import hushcount.server.control.witness.MarkWait;
 import hushcount.server.control.witness.OutsideWitness;
 import hushcount.server.counter.query.CounterReader;
 import hushcount.server.peer.PeerMethod;
@@ -330,6 +332,9 @@ public final class ControllerService implements AutoCloseable {
             if (skips && leader.waitsForStore().isEmpty()) {
                 throw new Refusal(409, "No release waits for the object store.");
             }
+            if (skips && leader.isReplaced()) {
+                throw new Refusal(409, "The store does answer: " + MarkWait.ReplacedException.REASON + ".");
+            }
             if (order.request() instanceof AdminRequest.AbandonDay) {
                 leader.requireKnownPunctuality();
                 // Its own refusal comes first, since the claim that it may lack makes the first tokens work.
@@ -338,9 +343,14 @@ public final class ControllerService implements AutoCloseable {
             if (!(order.request() instanceof AdminRequest.CreateToken && admin.isOwnerWithoutToken(order.operator()))) {
                 founding.admit(order.request(), admin.state().progress(), owners::provesClaim);
             }
-            Administration.Decision decision = Auditing.decide(admin, order.request());
+            Administration.Decision decision = rulesFor(admin).decide(order.operator(), order.request());
             if (order.request() instanceof AdminRequest.ApplyConfig(Settings next)) {
                 new StoreOrders(admin.state(), admin.nodeReports()).requireFitStore(next, storeNews::requireDaysIn);
+            }
+            if (order.request() instanceof AdminRequest.GiveUpDays
+                    && decision.action() == null
+                    && leader.waitsForStore().isPresent()) {
+                new StoreOrders(admin.state(), admin.nodeReports()).requireNoDayIsOffloaded();
             }
             return decision.answer() instanceof Trouble found
                     ? new Administration.Decision(decision.next(), null, completed(found, leader))
@@ -353,10 +363,14 @@ public final class ControllerService implements AutoCloseable {
         return outcome;
     }
 
+    private HaltRules rulesFor(Administration admin) {
+        return new HaltRules(admin, admin.state().schedule().store() != null && !storeNews.hasCheckedStart());
+    }
+
     /** With what only the leader's own memory holds. */
     private Trouble completed(Trouble found, ControllerLeader leader) {
         return found.kind() == Trouble.Kind.DELAYED && leader.waitsForStore().isPresent()
-                ? Trouble.of(Trouble.Kind.AWAITS_STORE)
+                ? Trouble.of(leader.isReplaced() ? Trouble.Kind.REPLACED : Trouble.Kind.AWAITS_STORE)
                 : forgotten.addTo(found, leader.state().topology().roster());
     }
 
@@ -388,7 +402,9 @@ public final class ControllerService implements AutoCloseable {
 
     private CompletableFuture<byte[]> store(Protocol.NewCatalogue order) {
         return ask(leader -> leader.carryOut(
-                order.operator(), OrderEnvelope.of(order), admin -> Auditing.rationed(admin, admin.store(order))));
+                order.operator(),
+                OrderEnvelope.of(order),
+                admin -> rulesFor(admin).store(order)));
     }
 
     private CompletableFuture<byte[]> audit(ControllerState.AuditEntry entry) {

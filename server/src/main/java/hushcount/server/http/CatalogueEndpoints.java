@@ -22,6 +22,7 @@ import hushcount.server.view.StoredCatalogue;
 import hushcount.server.view.View;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -30,6 +31,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedInputStream;
+import java.util.zip.Checksum;
 import org.jspecify.annotations.Nullable;
 
 /** Stores, updates, describes, searches and removes the catalogue. */
@@ -89,8 +93,7 @@ record CatalogueEndpoints(Releases releases, Access access, CatalogueStore store
     }
 
     /** The ticket is older than the view that an update starts from, so the controller refuses it if another change comes between. */
-    private void upload(Exchange exchange, @Nullable Ticket ticket, boolean isUpdate)
-            throws IOException, InterruptedException {
+    private void upload(Exchange exchange, Ticket ticket, boolean isUpdate) throws IOException, InterruptedException {
         View first = releases.freshView();
         List<Day> days = first.schedule().days();
         if (days.isEmpty()) {
@@ -134,8 +137,9 @@ record CatalogueEndpoints(Releases releases, Access access, CatalogueStore store
         Scope analysts = new Scope(Map.of(), WatchList.timeOf(now));
         Catalogue before = isUpdate ? updated : replacedIn(first, field);
         List<String> warnings = new ArrayList<>();
-        InputStream body = exchange.body(MOST_BODY_MEBIBYTES, 0);
-        store.store(exchange.bearer().name(), null, ticket, file -> {
+        Checksum content = checksumOfTarget(exchange);
+        InputStream body = new CheckedInputStream(exchange.body(MOST_BODY_MEBIBYTES, 0), content);
+        store.store(exchange.bearer().name(), null, () -> ticket.forContent(content.getValue()), file -> {
             try (CatalogueWriter writer = new CatalogueWriter(file, field, store::requireRoom)) {
                 Room room = new ReadRoom(exchange);
                 CatalogueUpdate update = new CatalogueUpdate(updated, writer, room::reserve);
@@ -156,6 +160,12 @@ record CatalogueEndpoints(Releases releases, Access access, CatalogueStore store
         Map<String, @Nullable Object> answer = description(exchange);
         answer.put("warnings", warnings);
         exchange.reply().json(answer);
+    }
+
+    private static Checksum checksumOfTarget(Exchange exchange) {
+        Checksum checksum = new CRC32C();
+        checksum.update(exchange.request().getHttpURI().getPathQuery().getBytes(StandardCharsets.UTF_8));
+        return checksum;
     }
 
     /** Empty if no node has its file any more, or if it describes another field. */
@@ -179,22 +189,26 @@ record CatalogueEndpoints(Releases releases, Access access, CatalogueStore store
     }
 
     /** It withdraws every item. Earlier days still need their editions, to tell a key that they lacked from one that nobody played. */
-    private void remove(Exchange exchange, @Nullable Ticket ticket) throws IOException {
+    private void remove(Exchange exchange, Ticket ticket) throws IOException {
         Query query = new Query(exchange, Set.of());
         boolean forgets = query.flag("forget");
         query.requireNoMore();
-        store.store(exchange.bearer().name(), null, ticket, file -> {
-            View view = releases.freshView();
-            StoredCatalogue named = view.schedule().catalogue();
-            boolean keepsNothing = forgets
-                    || view.schedule().frozenCatalogues().isEmpty()
-                    || named == null
-                    || store.isLost(named.file());
-            Catalogue replaced = keepsNothing ? Catalogue.EMPTY : storedIn(view);
-            try (CatalogueWriter writer = new CatalogueWriter(file, replaced.field(), store::requireRoom)) {
-                finish(writer, replaced, view, new ReadRoom(exchange));
-            }
-        });
+        store.store(
+                exchange.bearer().name(),
+                null,
+                () -> ticket.forContent(checksumOfTarget(exchange).getValue()),
+                file -> {
+                    View view = releases.freshView();
+                    StoredCatalogue named = view.schedule().catalogue();
+                    boolean keepsNothing = forgets
+                            || view.schedule().frozenCatalogues().isEmpty()
+                            || named == null
+                            || store.isLost(named.file());
+                    Catalogue replaced = keepsNothing ? Catalogue.EMPTY : storedIn(view);
+                    try (CatalogueWriter writer = new CatalogueWriter(file, replaced.field(), store::requireRoom)) {
+                        finish(writer, replaced, view, new ReadRoom(exchange));
+                    }
+                });
         describe(exchange);
     }
 }
