@@ -110,7 +110,8 @@ final class Processor {
             VirtualThreads.unblock(strand.thread);
             run(strand);
         }
-        // A real thread may hold a monitor too, such as that of the test's output, and no dispatch follows when it lets go.
+        // A real thread may hold a monitor too, such as that of the test's output, and no dispatch follows when it lets
+        // go.
         if (!blocked.isEmpty()) {
             scheduler.whenIdle(retry);
         }

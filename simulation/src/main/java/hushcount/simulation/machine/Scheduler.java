@@ -1,12 +1,12 @@
 package hushcount.simulation.machine;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
 import hushcount.env.Environment;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
