@@ -832,7 +832,7 @@ components:
         listed: {type: boolean}
         unconfirmed: {description: "Whether noise alone may have listed this known key, so that rankings leave it out. Absent under lookups = listed, at an epsilon of 1e7 or more, and on days that 3.0.0 or earlier planned.", type: boolean}
         keys: {description: How many counts a sum or group adds up., type: integer}
-        listed_only: {description: "Of a ranked group: whether it adds up only its listed keys, and so may be too low.", type: boolean}
+        listed_only: {description: "Of a sum: whether it leaves out unlisted keys, and so may be too low. Absent where no sum can.", type: boolean}
     GroupBy: {description: "Key fields, the catalogue's columns, or labels that each key carries. The rows are then the groups.", type: array, maxItems: 8, items: {type: string}}
     Keys: {description: "A key may be repeated only for another group. A catalogue's column in place of the track stands for all such tracks, and gives 404 if there are none.", type: array, maxItems: 250000, items: {type: object, additionalProperties: {$ref: "#/components/schemas/Text"}}}
     Ratio:
@@ -850,12 +850,12 @@ components:
         delayed: {type: boolean, description: Whether either figure has this mark.}
         incomplete: {type: boolean}
     Mover:
-      description: A key's fields or a group's labels, and its events in two periods. They are estimates if both periods have them.
+      description: A key's fields or a group's labels, and its events in two periods. They are estimates, unless listeners are counted or estimates are turned off. They are null if a period lacks a key or an estimate.
       type: object
       additionalProperties: {type: string}
       properties:
         movement: {description: period_events less earlier_events., type: [integer, "null"]}
-        movement_low: {description: "With movement_high, a 95% interval. Null if an estimate is saturated.", type: [integer, "null"]}
+        movement_low: {description: "With movement_high, a 95% interval. Null if a period is delayed or incomplete.", type: [integer, "null"]}
         movement_high: {type: [integer, "null"]}
         moved: {description: "True for those chosen at a false discovery rate of 5%. Null if a period is delayed or incomplete.", type: [boolean, "null"]}
         period_events: {type: [integer, "null"]}
@@ -863,7 +863,7 @@ components:
         change_since: {$ref: "#/components/schemas/Time"}
         minute: {$ref: "#/components/schemas/Time"}
         earlier_minute: {$ref: "#/components/schemas/Time"}
-        saturated: {description: "One period's estimate could be several times off. Null if a change is.", type: [boolean, "null"]}
+        saturated: {description: "One period's estimate could be several times off. Null if a change is, or if nothing measured what the caps refused.", type: [boolean, "null"]}
         incomplete: {description: Whether an incident says that either period lacks events., type: boolean}
         delayed: {description: Whether many delayed events moved into either period or out of it., type: [boolean, "null"]}
         delayed_as_of: {description: The last release whose events delayed takes in., type: [string, "null"], format: date-time}

@@ -73,9 +73,6 @@ final class Display {
                 100 * row.required("ratio_high").asDouble(),
                 row.required("numerator").asLong(),
                 row.required("denominator").asLong());
-        Stream.of(Answer.Quality.values())
-                .filter(mark -> row.path(mark.word()).asBoolean(false))
-                .forEach(mark -> System.err.println(mark.explained()));
     }
 
     private Question formatted(Question question) {
@@ -106,6 +103,9 @@ final class Display {
                         : rows.table());
         if (answer.has("sum") && rows.rows().size() > 1) {
             System.out.println("\nSum\n" + new TerminalRows(List.of(answer.get("sum")), listeners).table());
+            if (answer.at("/sum/listed_only").asBoolean(false)) {
+                System.err.println("The sum leaves out what is not listed, so quote its lower end.");
+            }
         }
         EarlierRelease.noteOn(response.headers()).ifPresent(System.err::println);
         if (!rows.rows().isEmpty()) {

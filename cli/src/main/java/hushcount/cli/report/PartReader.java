@@ -85,7 +85,6 @@ final class PartReader {
                 unit,
                 Answer.of(total, listeners),
                 movement,
-                total.required("missing_minutes").asLong(),
                 sections);
     }
 

@@ -1,5 +1,7 @@
 package hushcount.cli.report;
 
+import hushcount.cli.read.Answer;
+
 import static hushcount.cli.report.OwnRollup.TYPE;
 
 import hushcount.cli.api.Api;
@@ -36,6 +38,7 @@ final class ReportReader {
         if (parts.isEmpty() || asGiven.hasTotal("the events of every type")) {
             parts.add(asGiven.read(""));
         }
+        Answer.noteOnMissingMinutes(parts.stream().map(Part::total)).ifPresent(notes::add);
         return new Report(subject, days, parts, List.copyOf(notes));
     }
 }

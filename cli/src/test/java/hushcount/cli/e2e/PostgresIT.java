@@ -228,7 +228,7 @@ class PostgresIT {
 
     private static String lineOf(JsonNode row, boolean ofListeners, String... fields) {
         Object[] key = Stream.of(fields).map(field -> row.get(field).asString()).toArray();
-        return Arrays.stream(Answer.of(row, ofListeners).cellsAfter(false, key))
+        return Arrays.stream(Answer.of(row, ofListeners).cellsAfter(Answer.Extras.NONE, key))
                 .map(String::valueOf)
                 .collect(Collectors.joining("|"));
     }

@@ -23,7 +23,6 @@ import hushcount.server.read.release.Releases;
 import hushcount.server.read.release.Stop;
 import hushcount.server.read.release.Timeline;
 import hushcount.server.read.row.PeriodStarts;
-import hushcount.server.read.row.RatioRow;
 import hushcount.server.read.row.RowLayout.Extra;
 import hushcount.server.read.row.Table;
 import hushcount.server.view.ClusterView;
@@ -166,13 +165,7 @@ final class ReadEndpoints {
                 minute != null ? asked : new NewestRelease(exchange.reply(), asked, fields).since(since, times));
         Period period = periodOf(fields, times.since(since, release));
         LookUps lookUps = lookUps(exchange, List.of(new Stop(release, period)));
-        sendOne(
-                exchange,
-                RatioRow.of(
-                        release.minute(),
-                        lookUps.one(release, period, query.fields()),
-                        lookUps.one(release, period, other)),
-                format);
+        sendOne(exchange, lookUps.ratio(release, period, query.fields(), other), format);
     }
 
     private static void sendOne(Exchange exchange, Table row, RowFormat format) throws IOException {

@@ -56,7 +56,7 @@ class SumsTest {
             for (int sum = 0; sum < SUMS; sum++) {
                 assertThat(found.get(sum))
                         .as("sum %d", sum)
-                        .isEqualTo(Arrays.stream(sums.get(sum).answer.cellsAfter(false))
+                        .isEqualTo(Arrays.stream(sums.get(sum).answer.cellsAfter(Answer.Extras.NONE))
                                 .map(String::valueOf)
                                 .collect(Collectors.joining("|")));
             }

@@ -8,6 +8,7 @@ public final class Changes {
     private final Stop stop;
     private final FigureSum sum = new FigureSum();
     private boolean unknown;
+    private boolean leavesOutKeys;
     private boolean anyShown;
     private boolean delayed;
     private long rise;
@@ -19,6 +20,7 @@ public final class Changes {
     public void add(Reading reading) {
         sum.add(reading.change());
         unknown |= reading.lacksChange();
+        leavesOutKeys |= stop.period() != null && reading.change() == null && !reading.lacksChange();
         anyShown |= reading.shownInPeriod();
         delayed |= reading.delayed();
         rise += reading.rise();
@@ -30,6 +32,10 @@ public final class Changes {
 
     public boolean isEmpty() {
         return sum.figures() == 0;
+    }
+
+    public boolean leavesOutKeys() {
+        return leavesOutKeys;
     }
 
     public boolean anyShown() {

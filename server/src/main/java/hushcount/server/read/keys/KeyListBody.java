@@ -1,5 +1,7 @@
 package hushcount.server.read.keys;
 
+import java.util.function.Predicate;
+
 import hushcount.formats.Json;
 import hushcount.privacy.WatchList;
 import hushcount.server.admin.Refusal;
@@ -50,6 +52,7 @@ public final class KeyListBody {
     private Function<String, List<String>> valuesOfField = _ -> List.of();
 
     private Set<String> noLabels = Set.of();
+    private boolean isSpread;
 
     private KeyListBody(byte[] body, List<String> optionNames) {
         this.optionNames = optionNames;
@@ -212,10 +215,20 @@ public final class KeyListBody {
         }
     }
 
+    /** Whether a key stood for the values that a field has in listed keys, which need not be all. Ask once the keys are read. */
+    public boolean isSpread() {
+        return isSpread;
+    }
+
     public KeyList keysOf(Release release, KeyCompletion completion, Room room) {
+        return keysOf(release, completion, room, _ -> false);
+    }
+
+    /** @param wantsItems tells from the keys as they are given whether the catalogue's items are to stand in for rollups' keys */
+    public KeyList keysOf(Release release, KeyCompletion completion, Room room, Predicate<KeyList> wantsItems) {
         KeyList keys = new KeyList(release, completion, groupNames(), noLabels, room);
         forEachKey(keys::add);
-        if (keys.needsItems()) {
+        if (keys.needsItems() || wantsItems.test(keys)) {
             keys.restartByItems();
             forEachKey(keys::add);
         }
@@ -251,6 +264,7 @@ public final class KeyListBody {
                 spread(narrower, action);
             }
             if (!values.isEmpty()) {
+                isSpread = true;
                 return;
             }
         }

@@ -68,7 +68,10 @@ final class BridgedChanges {
         return listBytes + parts.heapBytes();
     }
 
-    /** A key's reading with its change. One that the catalogue lacks has none, and is ranked by its last day. */
+    /**
+     * A key's reading with its change. One that the catalogue lacks has none, and is ranked by its last day. Nor has one with hidden
+     * parts, since a key's row cannot say that it leaves some out.
+     */
     Reading complete(int key, Reading total) {
         Changes changes = of(IntStream.of(key));
         boolean unknown = partsByKey[key].length == 0;
@@ -79,7 +82,7 @@ final class BridgedChanges {
                 total.listed(),
                 total.unconfirmed(),
                 count,
-                changes.figure(),
+                changes.leavesOutKeys() ? null : changes.figure(),
                 unknown && count != null ? count.count().count() : changes.rise(),
                 changes.anyShown() || (unknown && count != null),
                 changes.delayed(),
