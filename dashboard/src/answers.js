@@ -82,7 +82,8 @@ export const qualityOf = ({ quality }) =>
  * Whether the figure says little by itself.
  * @param {Answer} answer
  */
-export const isDoubtful = ({ quality }) => ["noise", "delayed", "incomplete", "delayed and incomplete"].includes(quality);
+export const isDoubtful = ({ quality }) =>
+  ["noise", "delayed", "incomplete", "delayed and incomplete"].includes(quality);
 
 /** @param {Answer | undefined} answer */
 export const isDelayed = (answer) => answer?.quality.startsWith("delayed") ?? false;

@@ -1,5 +1,14 @@
 // Sets a day against the one before it.
-import { estimateOf, figureOf, formatNumber, isSaturated, isUnmeasured, LEAST_SHARE, standsClear, Z_95 } from "./figures.js";
+import {
+  estimateOf,
+  figureOf,
+  formatNumber,
+  isSaturated,
+  isUnmeasured,
+  LEAST_SHARE,
+  standsClear,
+  Z_95,
+} from "./figures.js";
 import { DAY, formatLength, formatMinute } from "./time.js";
 
 /** A percentage of a smaller count would be mostly noise. */
@@ -47,7 +56,10 @@ export function dayBefore(before, column, estimated) {
 export function compareDays(today, before) {
   if (
     before?.missing_minutes ||
-    [today, before].some((row) => row?.delayed || row?.incomplete || row?.listed_only || isSaturated(row, "count") || isUnmeasured(row, "count"))
+    [today, before].some(
+      (row) =>
+        row?.delayed || row?.incomplete || row?.listed_only || isSaturated(row, "count") || isUnmeasured(row, "count"),
+    )
   )
     return undefined;
   const [now, then] = [today, before].map((row) => estimateOf(row, "count"));

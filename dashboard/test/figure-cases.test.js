@@ -7,7 +7,9 @@ import { compareDays } from "../src/comparison.js";
 import { NO_ESTIMATES } from "../src/figures.js";
 
 /** @type {{sums: {name: string, listeners: boolean, row: Row, answer: object}[]}} */
-const cases = JSON.parse(readFileSync(new URL("../../cli/src/test/resources/figure-cases.json", import.meta.url), "utf8"));
+const cases = JSON.parse(
+  readFileSync(new URL("../../cli/src/test/resources/figure-cases.json", import.meta.url), "utf8"),
+);
 
 for (const { name, listeners, row, answer } of cases.sums)
   test(name, () => {
