@@ -63,7 +63,7 @@ record Report(Map<String, String> subject, Days days, List<Part> parts, List<Str
         List<Column> names = Stream.of("by", "name", "id")
                 .map(name -> new Column(name, Column.Type.TEXT))
                 .toList();
-        Answer.Extras extras = Answer.Extras.of(parts.stream().flatMap(Part::answers).toList());
+        Answer.Extras extras = Answer.Extras.of(parts.stream().map(Part::total).toList());
         RowWriter rows = RowFormat.CSV.open(out, Answer.columnsAfter(names, extras), Map.of());
         String title = String.join(", ", subject.values());
         for (Part part : parts) {

@@ -86,9 +86,10 @@ BEGIN
     open_ended := t.incomplete OR saturated OR NOT t.whole OR t.counts < t.rows;
     RETURN ROW(
         figure,
-        CASE WHEN open_ended THEN greatest(0, low) ELSE low END,
+        CASE WHEN t.incomplete AND t.delayed THEN NULL WHEN open_ended THEN greatest(0, low) ELSE low END,
         CASE WHEN NOT open_ended THEN high END,
         CASE
+            WHEN t.incomplete AND t.delayed THEN 'delayed and incomplete'
             WHEN t.incomplete THEN 'incomplete'
             WHEN t.delayed THEN 'delayed'
             WHEN low <= 0 THEN 'noise'
