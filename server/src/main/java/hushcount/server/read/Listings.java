@@ -279,10 +279,10 @@ public final class Listings {
                 new Table(
                         summary(release),
                         Sum.columns(figures, groupBy),
-largestFirst(sums)
+                        largestFirst(sums)
                                 .limit(n)
                                 .map(group -> group.getValue().cells(group.getKey())),
-layout.counted()),
+                        layout.counted()),
                 new DetailsRoom(room));
     }
 

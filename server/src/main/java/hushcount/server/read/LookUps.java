@@ -1,8 +1,5 @@
 package hushcount.server.read;
 
-import java.util.function.Predicate;
-import hushcount.server.read.row.RatioRow;
-
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
 import hushcount.server.catalogue.Catalogue;
@@ -28,6 +25,7 @@ import hushcount.server.read.release.Timeline;
 import hushcount.server.read.row.Details;
 import hushcount.server.read.row.DetailsRoom;
 import hushcount.server.read.row.FigureColumns;
+import hushcount.server.read.row.RatioRow;
 import hushcount.server.read.row.RowLayout;
 import hushcount.server.read.row.Sum;
 import hushcount.server.read.row.Table;
@@ -37,6 +35,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -107,7 +106,9 @@ public final class LookUps {
                 .toList();
         boolean oneHasOnlyItsRollup = keys.stream()
                 .anyMatch(key -> !completion.hasItems(key)
-                        && !catalogue.chosenBy(key, completion.naming().fields()).isEmpty());
+                        && !catalogue
+                                .chosenBy(key, completion.naming().fields())
+                                .isEmpty());
         return RatioRow.of(
                 release.minute(),
                 figures.getFirst(),
@@ -126,7 +127,9 @@ public final class LookUps {
         RowReadings readings = read(List.of(stop), keys.encoded());
         RowLayout layout = readings.layout();
         Sum sum = readings.sumOfAll(
-                body.isSpread() ? layout.figures().withListedOnly() : layout.figures(), 0, keys.sharedByAll().daysOf(0));
+                body.isSpread() ? layout.figures().withListedOnly() : layout.figures(),
+                0,
+                keys.sharedByAll().daysOf(0));
         if (body.isSpread()) {
             sum.leaveOutUnlistedKeys();
         }
@@ -247,8 +250,12 @@ public final class LookUps {
     /** Which keys or groups had more or fewer events in a period than in an earlier one of the same length. */
     public Table movers(Period earlier, Period period, KeyListBody body) {
         Movers movers = new Movers(earlier, period, editions);
-        // Counts after the caps cannot be compared, but a group is the same when its tracks stand in, and they have estimates.
-        KeyList keys = body.keysOf(period.end(), KeyCompletion.ofChanges(movers.stops(), editions), room,
+        // Counts after the caps cannot be compared, but a group is the same when its tracks stand in, and they have
+        // estimates.
+        KeyList keys = body.keysOf(
+                period.end(),
+                KeyCompletion.ofChanges(movers.stops(), editions),
+                room,
                 given -> body.groupBy() != null && given.hasUnmeasuredRollup());
         room.reserve((long) Math.max(keys.encoded().size(), keys.groups().size()) * Movers.HEAP_BYTES_PER_ROW);
         SteadyLookUp lookUp = lookUp(Exposure.of(keys.encoded(), period.end(), movers.stops()));

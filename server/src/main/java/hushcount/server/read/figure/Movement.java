@@ -2,8 +2,8 @@ package hushcount.server.read.figure;
 
 import hushcount.privacy.Interval;
 import hushcount.privacy.Normal;
-import java.util.Objects;
 import hushcount.privacy.estimate.Estimate;
+import java.util.Objects;
 
 /**
  * The events of one period less those of an earlier one, with a 95% interval.

@@ -1,7 +1,6 @@
 package hushcount.server.read.keys;
 
 import hushcount.privacy.Parameters;
-
 import hushcount.privacy.WatchList;
 import hushcount.server.admin.Refusal;
 import hushcount.server.catalogue.Catalogue;
@@ -126,8 +125,8 @@ public final class KeyList {
     public boolean hasUnmeasuredRollup() {
         return keyIndexes.entrySet().stream()
                 .filter(rollup -> unitOf(rollup.getValue()) == Counted.EVENTS)
-                .anyMatch(rollup -> completion.days().stream()
-                        .anyMatch(day -> lacksEstimates(day.parameters(), rollup.getKey())));
+                .anyMatch(rollup ->
+                        completion.days().stream().anyMatch(day -> lacksEstimates(day.parameters(), rollup.getKey())));
     }
 
     private static boolean lacksEstimates(Parameters day, Set<String> rollup) {

@@ -1,7 +1,5 @@
 package hushcount.server.read.keys;
 
-import java.util.function.Predicate;
-
 import hushcount.formats.Json;
 import hushcount.privacy.WatchList;
 import hushcount.server.admin.Refusal;
@@ -17,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -224,7 +223,7 @@ public final class KeyListBody {
         return keysOf(release, completion, room, _ -> false);
     }
 
-    /** @param wantsItems tells from the keys as they are given whether the catalogue's items are to stand in for rollups' keys */
+    /** The catalogue's items stand in for rollups' keys also if {@code wantsItems} says so of the keys as they are given. */
     public KeyList keysOf(Release release, KeyCompletion completion, Room room, Predicate<KeyList> wantsItems) {
         KeyList keys = new KeyList(release, completion, groupNames(), noLabels, room);
         forEachKey(keys::add);

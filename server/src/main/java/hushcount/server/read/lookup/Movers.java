@@ -1,14 +1,12 @@
 package hushcount.server.read.lookup;
 
-import java.util.EnumSet;
-import hushcount.server.read.figure.Gap;
-
 import hushcount.formats.Minutes;
 import hushcount.formats.output.Column;
 import hushcount.server.admin.Refusal;
 import hushcount.server.read.edition.Editions;
 import hushcount.server.read.figure.Figure;
 import hushcount.server.read.figure.FigureSum;
+import hushcount.server.read.figure.Gap;
 import hushcount.server.read.figure.Movement;
 import hushcount.server.read.figure.Reading;
 import hushcount.server.read.keys.Group;
@@ -25,6 +23,7 @@ import hushcount.server.read.row.Table;
 import hushcount.server.read.row.WatchCoverage;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -161,9 +160,8 @@ public final class Movers {
                         .toList(),
                 movers.stream()
                         .sorted(Comparator.<Mover, Boolean>comparing(mover -> mover.pValue() > cut)
-                                .thenComparingLong(mover -> mover.movement == null
-                                        ? 1
-                                        : -Math.abs(mover.movement.size())))
+                                .thenComparingLong(
+                                        mover -> mover.movement == null ? 1 : -Math.abs(mover.movement.size())))
                         .map(mover -> cells(mover, mover.pValue() <= cut)),
                 readings.layout(editions).counted());
     }
@@ -175,7 +173,8 @@ public final class Movers {
         return IntStream.range(0, readings.keys())
                 .mapToObj(key -> mover(
                         () -> valuesOf(keys.encoded().get(key), fields),
-                        new Sums(readings, IntStream.of(key)), layout,
+                        new Sums(readings, IntStream.of(key)),
+                        layout,
                         correlation,
                         watched ? watchesOf(keys, IntStream.of(key)) : null))
                 .toList();
@@ -221,7 +220,8 @@ public final class Movers {
         Figure before = sums.earlier.total(0);
         Figure after = sums.later.total(0);
         boolean ofListeners = layout.counted() == Counted.LISTENERS;
-        // The estimate beside a count of listeners is of events. With estimates turned off, every figure is of the events that the
+        // The estimate beside a count of listeners is of events. With estimates turned off, every figure is of the
+        // events that the
         // caps let through.
         if (ofListeners || !layout.figures().hasEstimates()) {
             Movement ofCounts = Movement.ofCounts(before.count(), after.count(), correlation);
@@ -232,7 +232,11 @@ public final class Movers {
         }
         boolean saturated = before.estimate().saturated() || after.estimate().saturated();
         return new Mover(
-                labels, saturated ? null : Movement.ofEstimates(before, after, correlation), sums.gaps, saturated, watches);
+                labels,
+                saturated ? null : Movement.ofEstimates(before, after, correlation),
+                sums.gaps,
+                saturated,
+                watches);
     }
 
     private static double largestPValueOfAMover(double[] sorted) {

@@ -48,7 +48,13 @@ public final class FigureColumns {
      * @param delays whether a day that is read measures them. Earlier days keep the columns that they were published with.
      * @param listedOnly whether a sum may leave out unlisted keys, so that every sum says if it does
      */
-    FigureColumns(boolean estimates, boolean changes, boolean delays, boolean watched, boolean incidents, boolean listedOnly) {
+    FigureColumns(
+            boolean estimates,
+            boolean changes,
+            boolean delays,
+            boolean watched,
+            boolean incidents,
+            boolean listedOnly) {
         this.listedOnly = listedOnly;
         this.estimates = estimates;
         this.changes = changes;

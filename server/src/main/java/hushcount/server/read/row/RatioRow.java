@@ -1,7 +1,6 @@
 package hushcount.server.read.row;
 
 import hushcount.formats.output.Column;
-
 import hushcount.privacy.estimate.Ratio;
 import hushcount.server.read.figure.Gap;
 import hushcount.server.read.release.Counted;
@@ -41,14 +40,13 @@ public final class RatioRow {
                     : Optional.empty();
             Set<Gap> gaps = EnumSet.noneOf(Gap.class);
             for (Gap gap : Gap.values()) {
-                boolean has =
-                        switch (gap) {
-                            case HIDDEN_KEYS -> Objects.equals(row.get("listed_only"), true);
-                            case UNMEASURED_CAPS -> estimate.isEmpty();
-                            case INCIDENT -> Objects.equals(row.get(prefix + "incomplete"), true);
-                            case DELAY -> Objects.equals(row.get("delayed"), true);
-                            case MISSING_MINUTES -> row.get("missing_minutes") instanceof Long minutes && minutes > 0;
-                        };
+                boolean has = switch (gap) {
+                    case HIDDEN_KEYS -> Objects.equals(row.get("listed_only"), true);
+                    case UNMEASURED_CAPS -> estimate.isEmpty();
+                    case INCIDENT -> Objects.equals(row.get(prefix + "incomplete"), true);
+                    case DELAY -> Objects.equals(row.get("delayed"), true);
+                    case MISSING_MINUTES -> row.get("missing_minutes") instanceof Long minutes && minutes > 0;
+                };
                 if (has) {
                     gaps.add(gap);
                 }
@@ -76,7 +74,8 @@ public final class RatioRow {
             flaw = Optional.of(
                     "Nothing measures how many listeners the caps leave out, so counts of listeners have no ratio.");
         } else if (!ofOneSource) {
-            flaw = Optional.of("One figure is a rollup's and the other a sum of tracks, so they may be of other tracks.");
+            flaw = Optional.of(
+                    "One figure is a rollup's and the other a sum of tracks, so they may be of other tracks.");
         } else {
             flaw = above.flawAs("numerator").or(() -> below.flawAs("denominator"));
         }

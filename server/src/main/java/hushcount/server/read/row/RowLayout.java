@@ -1,9 +1,8 @@
 package hushcount.server.read.row;
 
-import hushcount.privacy.Lookups;
-
 import hushcount.formats.output.Column;
 import hushcount.privacy.KeyCodec;
+import hushcount.privacy.Lookups;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.adaptive.KnownKeys;
 import hushcount.server.read.edition.Editions;
