@@ -872,7 +872,7 @@ components:
         delayed_as_of: {description: The last release whose events delayed takes in. It moves on until the lateness has passed., type: [string, "null"], format: date-time}
         counted_until: {description: "Of the watch list: the last minute whose events are in the row. Null before the watch.", type: [string, "null"], format: date-time}
         watched_minutes: {description: "Of the watch list: how many minutes of the period, or of the day so far, lie in the watch. With 0, nothing was measured.", type: [integer, "null"]}
-        incomplete: {description: "Whether an operator's incident says that the total lacks events. Rows have this and the next once the cluster has an incident.", type: boolean}
+        incomplete: {description: "Whether the total lacks events, by an incident or because a backlog came after its watch. Rows have this and the next once the cluster has an incident, and those of the watch list always.", type: boolean}
         change_incomplete: {description: The same for the change., type: boolean}
         listed: {type: boolean}
         unconfirmed: {description: "Whether noise alone may have listed this known key, so that rankings leave it out. Absent under lookups = listed, at an epsilon of 1e7 or more, and on days that 3.0.0 or earlier planned.", type: boolean}

@@ -1,5 +1,7 @@
 package hushcount.server.control;
 
+import hushcount.server.control.orders.Outages;
+
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
 import hushcount.privacy.DayPlan;
@@ -104,6 +106,7 @@ final class ControllerLeader {
     private final MarkWait markWait;
     private final PlanningRounds planning;
     private final Punctuality punctuality;
+    private final Outages outages = new Outages();
     private @Nullable Double lastReleaseLagSeconds;
     private long handOverAtMillis;
     private int handOvers;
@@ -161,6 +164,7 @@ final class ControllerLeader {
         log.commit(Fencing.lift(state(), office.leases()).filter(_ -> hasHeardAllThatRun()));
         log.commit(Fencing.reinstate(state(), nodeReports).filter(_ -> hasHeardAllThatRun()));
         OptionalLong now = now();
+        log.commit(outages.mark(state(), nodeReports, now, env.currentTimeMillis()));
         log.commit(expiry.observe(state(), lagMillis(now), steadyMillis()));
         sendMark();
         if (log.commit(Calendar.publish(state(), nodeReports)

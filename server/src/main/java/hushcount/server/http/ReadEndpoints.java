@@ -32,7 +32,6 @@ import java.io.IOException;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.EnumSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -153,8 +152,6 @@ final class ReadEndpoints {
             throw new Refusal(
                     400, "A ratio needs the fields in which its denominator differs, such as over.type=play.");
         }
-        Map<String, String> other = new LinkedHashMap<>(query.fields());
-        other.putAll(over);
         Release asked = minute != null ? releases.at(minute) : releases.latest();
         Set<String> fields = fieldsOf(query, asked);
         Release release = named(
@@ -162,7 +159,7 @@ final class ReadEndpoints {
                 minute != null ? asked : new NewestRelease(exchange.reply(), asked, fields).since(since, times));
         Period period = periodOf(fields, times.since(since, release));
         LookUps lookUps = lookUps(exchange, List.of(new Stop(release, period)));
-        sendOne(exchange, lookUps.ratio(release, period, query.fields(), other), format);
+        sendOne(exchange, lookUps.ratio(release, period, query.fields(), over), format);
     }
 
     private static void sendOne(Exchange exchange, Table row, RowFormat format) throws IOException {

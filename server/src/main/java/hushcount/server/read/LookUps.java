@@ -1,5 +1,7 @@
 package hushcount.server.read;
 
+import hushcount.server.read.keys.Denominator;
+
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
 import hushcount.server.catalogue.Catalogue;
@@ -91,9 +93,12 @@ public final class LookUps {
     /**
      * One key's figure over another's. A rollup has the tracks of each day's own catalogue, and a sum of tracks has the present one's.
      * So unless one rollup answers for both keys, both are read by their tracks.
+     *
+     * @param over the values in which the denominator differs
      */
     public Table ratio(
-            Release release, @Nullable Period period, Map<String, String> numerator, Map<String, String> denominator) {
+            Release release, @Nullable Period period, Map<String, String> numerator, Map<String, String> over) {
+        Map<String, String> denominator = Denominator.of(numerator, over, catalogue);
         List<Stop> stop = List.of(new Stop(release, period));
         KeyCompletion completion = completionAt(stop);
         List<Map<String, String>> keys = List.of(numerator, denominator);

@@ -11,6 +11,7 @@ public final class Changes {
     private boolean leavesOutKeys;
     private boolean anyShown;
     private boolean delayed;
+    private boolean lacksBacklog;
     private long rise;
 
     public Changes(Stop stop) {
@@ -23,6 +24,7 @@ public final class Changes {
         leavesOutKeys |= stop.period() != null && reading.change() == null && !reading.lacksChange();
         anyShown |= reading.shownInPeriod();
         delayed |= reading.delayed();
+        lacksBacklog |= reading.watchLoss().ofChange();
         rise += reading.rise();
     }
 
@@ -45,6 +47,11 @@ public final class Changes {
     /** Whether any key's period is marked as delayed. */
     public boolean delayed() {
         return delayed;
+    }
+
+    /** Whether any key is one of the {@link WatchLosses}. */
+    public boolean lacksBacklog() {
+        return lacksBacklog;
     }
 
     public long rise() {

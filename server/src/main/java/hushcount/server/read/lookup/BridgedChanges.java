@@ -1,5 +1,7 @@
 package hushcount.server.read.lookup;
 
+import hushcount.server.read.figure.WatchLosses;
+
 import hushcount.server.read.figure.Changes;
 import hushcount.server.read.figure.Figure;
 import hushcount.server.read.figure.Reading;
@@ -86,6 +88,7 @@ final class BridgedChanges {
                 unknown && count != null ? count.count().count() : changes.rise(),
                 changes.anyShown() || (unknown && count != null),
                 changes.delayed(),
+                new WatchLosses.Loss(total.watchLoss().ofTotal(), changes.lacksBacklog()),
                 stop.coverage());
     }
 

@@ -1,5 +1,7 @@
 package hushcount.server.read.lookup;
 
+import hushcount.server.read.figure.WatchLosses;
+
 import hushcount.formats.Minutes;
 import hushcount.privacy.KeyCodec;
 import hushcount.server.admin.Refusal;
@@ -48,6 +50,7 @@ public final class Readings {
     private final List<StopFigures> stops;
     private final Map<Integer, List<Part>> partsByDay;
     private final DelayMarks delayMarks;
+    private final WatchLosses watchLosses;
     private final long heapBytes;
 
     /**
@@ -90,6 +93,7 @@ public final class Readings {
             room.takeTurn();
         }
         delayMarks = new DelayMarks(lookUp, room, stops, shown, keys);
+        watchLosses = new WatchLosses(lookUp, room, stops, shown, keys);
         for (int batch = 0; batch < batches.size(); batch++) {
             read(lookUp, batches.get(batch), batch == batches.size() - 1);
         }
@@ -176,6 +180,7 @@ public final class Readings {
     }
 
     Reading at(int stop, int key) {
-        return stops.get(stop).reading(key, keys.get(key), delayMarks.isDelayed(stop, key));
+        StopFigures figures = stops.get(stop);
+        return figures.reading(key, keys.get(key), delayMarks.isDelayed(stop, key), watchLosses.of(figures.stop(), keys.get(key)));
     }
 }

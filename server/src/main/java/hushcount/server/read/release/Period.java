@@ -60,11 +60,20 @@ public final class Period {
         return spans.isEmpty() ? Optional.empty() : Optional.of(new Period(spans, length));
     }
 
+    /** For reading its delays alone, from no release after {@code asOf}. Empty if none of the minutes has a release. */
+    public static Optional<Period> ofDelays(View view, int first, int last, int asOf) {
+        return published(view, first, last, last - first + 1).map(period -> new Period(period.spans, period.length, asOf));
+    }
+
     private Period(List<Span> spans, int length) {
+        this(spans, length, Integer.MAX_VALUE);
+    }
+
+    private Period(List<Span> spans, int length, int latestRelease) {
         this.spans = spans;
         this.length = length;
         delaysAsOf = spans.stream().map(Span::end).allMatch(Period::measuresDelays)
-                ? lastReleaseThatMayCountItsEvents()
+                ? Math.min(latestRelease, lastReleaseThatMayCountItsEvents())
                 : UNMEASURED;
     }
 

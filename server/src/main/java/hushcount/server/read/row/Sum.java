@@ -111,7 +111,7 @@ public final class Sum {
         if (figures.hasWatch()) {
             figures.putWatch(cells, labels.size(), watch);
         }
-        figures.putIncomplete(cells, labels.size(), totalIsIncomplete, changeIsIncomplete);
+        figures.putIncomplete(cells, labels.size(), totalIsIncomplete, changeIsIncomplete || changes.lacksBacklog());
         if (figures.hasErrorParts() && change != null) {
             ErrorParts.put(cells, cells.length - 1 - ErrorParts.COLUMNS.size(), change, changes.roundings());
         }
