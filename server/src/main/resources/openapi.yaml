@@ -133,6 +133,7 @@ paths:
       description: NDJSON unless another format is asked for. Its since must lie within the release's day.
       parameters:
         - {name: error_parts, in: query, description: "Adds the part_ columns of the change or, without since, of the total.", schema: {type: boolean}}
+        - {name: as_published, in: query, description: Keeps records hidden that were released after this minute., schema: {type: boolean, default: false}}
         - {name: with_minute, in: query, description: Puts the minute in each row., schema: {type: boolean, default: false}}
         - {name: minute, in: path, required: true, schema: {type: string}, example: latest}
         - $ref: "#/components/parameters/since"
@@ -149,7 +150,7 @@ paths:
       summary: Releases as they are published, without gaps (role analyst)
       description: >-
         It starts at from, by default the next minute, and ends at to, by default never. It breaks if its node cannot reach the
-        controller, or at a lost minute that may yet be restored.
+        controller, or at a lost minute that may yet be restored. A range that holds a day which can still be imported gives 404.
       parameters:
         - $ref: "#/components/parameters/from"
         - $ref: "#/components/parameters/to"

@@ -269,6 +269,12 @@ public final class S3Bucket implements Bucket {
         }
     }
 
+    /** Whether one of its methods failed because the keys do not allow the request. */
+    public static boolean isDenial(IOException failure) {
+        return failure.getCause() instanceof S3Exception refusal
+                && refusal.statusCode() == HttpURLConnection.HTTP_FORBIDDEN;
+    }
+
     private static String reason(RuntimeException failure) {
         return switch (failure) {
             case S3Exception refusal ->

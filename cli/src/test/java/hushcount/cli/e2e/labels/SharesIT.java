@@ -53,7 +53,7 @@ class SharesIT {
         var run = service.cli(Role.ANALYST).run("get", "track=t1", "type=skips", "--over", "type=play");
         run.ok();
 
-        assertThat(run.err()).contains("skips", "play");
+        assertThat(run.err()).contains("Did you mean type=skip?");
     }
 
     @Test

@@ -17,7 +17,7 @@ public enum Gap {
         this.predicate = predicate;
     }
 
-    /** @param figure such as "numerator" */
+    /** A sentence about a figure, such as the "numerator". */
     public String explainedFor(String figure) {
         return "The " + figure + " " + predicate + ".";
     }
