@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import hushcount.privacy.Accountant;
 import hushcount.privacy.Budget;
 import hushcount.privacy.Parameters;
-import hushcount.privacy.WatchList;
 import hushcount.privacy.SamplerError;
+import hushcount.privacy.WatchList;
 import java.util.Collections;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -49,7 +49,6 @@ class GaussianDayTest {
         assertThat(month.sustains(usual)).isFalse();
         PossiblePlans fitted = usual.withEpsilon(month.largestEpsilonFor(usual).orElseThrow());
         assertThat(fitted.guaranteeOf(30).epsilon()).isBetween(7.8, 8.0);
-        assertThat(new Allowance(0.01, 366, 1e-9).largestEpsilonFor(usual))
-                .isEmpty();
+        assertThat(new Allowance(0.01, 366, 1e-9).largestEpsilonFor(usual)).isEmpty();
     }
 }

@@ -77,8 +77,7 @@ public record DayImport(
 
     private void markAndClose(String operator, StagedImport count) {
         marks.put(freshView.get(), count.day());
-        var _ = controller.apply(
-                new Protocol.Restoration(operator, new ClosedDay(count.day()), true, count.version()));
+        var _ = controller.apply(new Protocol.Restoration(operator, new ClosedDay(count.day()), true, count.version()));
     }
 
     /**

@@ -189,10 +189,8 @@ public final class SealedBackups implements DayBackups {
                 requireUnderCeiling(backup);
                 // First, since the rest lets connectors in.
                 places.ifPresent(bookmarks::restore);
-                JsonNode answer = await(controller.restore(new Protocol.ControllerRestoration(
-                        upload.caller(),
-                        upload.keepOwnToken(),
-                        backup)));
+                JsonNode answer = await(controller.restore(
+                        new Protocol.ControllerRestoration(upload.caller(), upload.keepOwnToken(), backup)));
                 // This node must refuse a revoked token from its answer on.
                 await(controller.freshView());
                 return answer;

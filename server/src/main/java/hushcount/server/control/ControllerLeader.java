@@ -1,7 +1,5 @@
 package hushcount.server.control;
 
-import hushcount.server.control.orders.Outages;
-
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
 import hushcount.privacy.DayPlan;
@@ -14,6 +12,7 @@ import hushcount.server.control.orders.Fencing;
 import hushcount.server.control.orders.LeaseBook;
 import hushcount.server.control.orders.Maintenance;
 import hushcount.server.control.orders.OrderEnvelope;
+import hushcount.server.control.orders.Outages;
 import hushcount.server.control.orders.Protocol.Outcome;
 import hushcount.server.control.orders.Ruling;
 import hushcount.server.control.orders.StoreOrders;

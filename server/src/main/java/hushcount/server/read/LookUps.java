@@ -1,13 +1,12 @@
 package hushcount.server.read;
 
-import hushcount.server.read.keys.Denominator;
-
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
 import hushcount.server.catalogue.Catalogue;
 import hushcount.server.counter.query.CounterReader;
 import hushcount.server.read.edition.Editions;
 import hushcount.server.read.figure.SteadyLookUp;
+import hushcount.server.read.keys.Denominator;
 import hushcount.server.read.keys.Group;
 import hushcount.server.read.keys.KeyCompletion;
 import hushcount.server.read.keys.KeyList;

@@ -71,7 +71,8 @@ public record Settings(
     }
 
     public Settings withoutWatchList() {
-        return new Settings(privacy, lateness, earliness, retentionDays, cellSize, new WatchList(0, watch.points()), store);
+        return new Settings(
+                privacy, lateness, earliness, retentionDays, cellSize, new WatchList(0, watch.points()), store);
     }
 
     public Settings withLateness(Lateness other) {

@@ -28,7 +28,8 @@ public record ImportableDays(View view) {
     /** The one whose count is {@linkplain StagedImport#pinned pinned}, so that the counters must move and repair its archives. */
     public Optional<Day> pinned() {
         return Optional.ofNullable(view.schedule().importing())
-                .filter(staged -> staged.mustBeFinished() && contains(staged.day().number()))
+                .filter(staged ->
+                        staged.mustBeFinished() && contains(staged.day().number()))
                 .map(StagedImport::day);
     }
 

@@ -61,7 +61,8 @@ public final class Outages {
         Set<Long> starts = new TreeSet<>();
         for (LedgerShard shard : state.topology().ledgers()) {
             long since = Math.max(
-                    lastOpenMillis.getOrDefault(shard.id(), lastLookMillis), Minutes.startMillis(progress.nextMinute()));
+                    lastOpenMillis.getOrDefault(shard.id(), lastLookMillis),
+                    Minutes.startMillis(progress.nextMinute()));
             boolean isOpen = dayIsOpen && nodeReports.isLed(shard);
             // A leader may seal the minutes and be gone again before it has reported.
             if (now - since >= SHORTEST_MILLIS && (isOpen || Minutes.of(since) < progress.firstUnagreedMinute())) {
@@ -75,7 +76,7 @@ public final class Outages {
         for (long since : starts) {
             next = withLateMinutes(next, since, now);
         }
-        return next == state ? Optional.empty() : Optional.of(state.with(next.schedule()));
+        return next.version() == state.version() ? Optional.empty() : Optional.of(state.with(next.schedule()));
     }
 
     private static ControllerState withLateMinutes(ControllerState state, long sinceMillis, long nowMillis) {

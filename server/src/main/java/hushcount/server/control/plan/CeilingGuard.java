@@ -3,27 +3,27 @@ package hushcount.server.control.plan;
 import hushcount.formats.Minutes;
 import hushcount.privacy.DayPlan;
 import hushcount.privacy.Parameters;
+import hushcount.privacy.WatchList;
 import hushcount.privacy.adaptive.Allowance;
+import hushcount.server.admin.Refusal;
 import hushcount.server.control.release.Calendar;
 import hushcount.server.control.state.ControllerState;
+import hushcount.server.control.state.Policy;
 import hushcount.server.identity.Ceiling;
+import hushcount.server.settings.Settings;
 import hushcount.server.view.SpentBudget;
 import hushcount.server.view.View;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.IntStream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import hushcount.privacy.WatchList;
-import hushcount.server.admin.Refusal;
-import hushcount.server.settings.Settings;
-import hushcount.server.control.state.Policy;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a day, live or imported, from getting a plan that would pass the ceiling. Settings are accepted only if every

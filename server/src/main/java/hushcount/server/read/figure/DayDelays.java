@@ -109,10 +109,14 @@ final class DayDelays {
         int last = period.end().minute();
         return new Gains(
                 known(period, Stream.of(new Gain(SAMPLE, first - 1, last, 1))),
-                known(period, DelayedEvents.into(first, last, release.latenessMinutesOf(first - 1)).stream()
-                        .map(DayDelays::gainOf)),
-                known(period, DelayedEvents.outOf(first, last, release.latenessMinutesOf(last)).stream()
-                        .map(DayDelays::gainOf)));
+                known(
+                        period,
+                        DelayedEvents.into(first, last, release.latenessMinutesOf(first - 1)).stream()
+                                .map(DayDelays::gainOf)),
+                known(
+                        period,
+                        DelayedEvents.outOf(first, last, release.latenessMinutesOf(last)).stream()
+                                .map(DayDelays::gainOf)));
     }
 
     private static Gain gainOf(Arrivals arrivals) {

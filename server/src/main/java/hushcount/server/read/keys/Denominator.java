@@ -32,6 +32,8 @@ public final class Denominator {
         if (name.equals(catalogue.field())) {
             return 0;
         }
-        return catalogue.columns().contains(name) ? SUBJECTS.indexOf(Catalogue.NAME_COLUMNS.getOrDefault(name, name)) : -1;
+        return catalogue.columns().contains(name)
+                ? SUBJECTS.indexOf(Catalogue.NAME_COLUMNS.getOrDefault(name, name))
+                : -1;
     }
 }

@@ -1,11 +1,10 @@
 package hushcount.server.read.lookup;
 
-import hushcount.server.read.figure.WatchLosses;
-
 import hushcount.server.read.figure.Changes;
 import hushcount.server.read.figure.Figure;
 import hushcount.server.read.figure.Reading;
 import hushcount.server.read.figure.SteadyLookUp;
+import hushcount.server.read.figure.WatchLosses;
 import hushcount.server.read.keys.Bridge;
 import hushcount.server.read.keys.KeyListBody;
 import hushcount.server.read.release.Release;

@@ -1,7 +1,5 @@
 package hushcount.server.read.lookup;
 
-import hushcount.server.read.figure.WatchLosses;
-
 import hushcount.formats.Minutes;
 import hushcount.privacy.KeyCodec;
 import hushcount.server.admin.Refusal;
@@ -12,6 +10,7 @@ import hushcount.server.read.figure.Piece;
 import hushcount.server.read.figure.Reading;
 import hushcount.server.read.figure.SteadyLookUp;
 import hushcount.server.read.figure.StopFigures;
+import hushcount.server.read.figure.WatchLosses;
 import hushcount.server.read.keys.KeyCompletion;
 import hushcount.server.read.release.Release;
 import hushcount.server.read.release.Room;
@@ -181,6 +180,7 @@ public final class Readings {
 
     Reading at(int stop, int key) {
         StopFigures figures = stops.get(stop);
-        return figures.reading(key, keys.get(key), delayMarks.isDelayed(stop, key), watchLosses.of(figures.stop(), keys.get(key)));
+        return figures.reading(
+                key, keys.get(key), delayMarks.isDelayed(stop, key), watchLosses.of(figures.stop(), keys.get(key)));
     }
 }

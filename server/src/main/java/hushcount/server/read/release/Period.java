@@ -66,7 +66,8 @@ public final class Period {
 
     /** For reading its delays alone, from no release after {@code asOf}. Empty if none of the minutes has a release. */
     public static Optional<Period> ofDelays(View view, int first, int last, int asOf) {
-        return published(view, first, last, last - first + 1).map(period -> new Period(period.spans, period.length, asOf));
+        return published(view, first, last, last - first + 1)
+                .map(period -> new Period(period.spans, period.length, asOf));
     }
 
     private Period(List<Span> spans, int length) {

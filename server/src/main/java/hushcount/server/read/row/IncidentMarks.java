@@ -1,12 +1,11 @@
 package hushcount.server.read.row;
 
-import hushcount.server.read.figure.WatchLosses;
-
 import hushcount.formats.Minutes;
 import hushcount.formats.output.Column;
 import hushcount.privacy.KeyCodec;
 import hushcount.server.read.edition.Editions;
 import hushcount.server.read.figure.Reading;
+import hushcount.server.read.figure.WatchLosses;
 import hushcount.server.read.release.Period;
 import hushcount.server.read.release.Release;
 import hushcount.server.read.release.Stop;
@@ -77,7 +76,7 @@ public record IncidentMarks(
 
     public boolean marksChangeOf(Reading reading) {
         return anyTouches(inPeriod, reading.key())
- || reading.watchLoss().ofChange()
+                || reading.watchLoss().ofChange()
                 || doubtsOwnDayOf(reading)
                 || earlierInDoubt.contains(KeyCodec.keyIndex(reading.key(), 0));
     }

@@ -8,19 +8,24 @@ import hushcount.formats.Minutes;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.DayPlan;
 import hushcount.privacy.DaySecret;
+import hushcount.server.admin.DayBackups;
 import hushcount.server.admin.Refusal;
 import hushcount.server.backup.DayImport;
 import hushcount.server.control.PaperCluster;
 import hushcount.server.control.orders.Administration;
 import hushcount.server.control.orders.ClosedDay;
 import hushcount.server.control.orders.Protocol;
+import hushcount.server.control.plan.CeilingGuard;
 import hushcount.server.control.state.ControllerState;
 import hushcount.server.identity.Genesis;
 import hushcount.server.settings.Lateness;
+import hushcount.server.settings.Settings;
 import hushcount.server.view.Day;
 import hushcount.server.view.Publication;
+import hushcount.server.view.View;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -28,12 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
-import java.time.Instant;
 import java.util.function.Predicate;
-import hushcount.server.view.View;
-import hushcount.server.settings.Settings;
-import hushcount.server.admin.DayBackups;
-import hushcount.server.control.plan.CeilingGuard;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
@@ -107,7 +107,9 @@ class ImportMarksTest {
             setEpsilon(GENESIS.settings().privacy().epsilon());
             for (int day = PAST - 2; day <= PAST; day++) {
                 tryToImport(day);
-                assertThat(cluster.view().schedule().day(day)).as("seed %d", seed).isPresent();
+                assertThat(cluster.view().schedule().day(day))
+                        .as("seed %d", seed)
+                        .isPresent();
             }
             assertThat(bucket.namesWith("imported/")).hasSize(3);
         }
@@ -176,7 +178,12 @@ class ImportMarksTest {
         Publication closing = new Publication(Minutes.lastOf(day), Collections.nCopies(StoringCluster.SHARDS, 0L));
         Day count = new Day(plan, Lateness.DAY, Duration.ZERO, true, closing)
                 .orWith(StoringCluster.SHARDS, Minutes.firstOf(day));
-        new DayImport(this::freshView, this::decide, shardsAreIn, new ImportMarks(GENESIS, _ -> bucket), new CeilingGuard(null))
+        new DayImport(
+                        this::freshView,
+                        this::decide,
+                        shardsAreIn,
+                        new ImportMarks(GENESIS, _ -> bucket),
+                        new CeilingGuard(null))
                 .take("operator", new ClosedDay(count), "0123456789abcdef");
     }
 

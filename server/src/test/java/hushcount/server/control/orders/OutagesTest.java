@@ -114,7 +114,8 @@ class OutagesTest {
         Random random = new Random(2001);
         int withLoss = 0;
         for (int trial = 0; trial < 60; trial++) {
-            Lateness lateness = random.nextBoolean() ? Lateness.DAY : Lateness.of(Duration.ofMinutes(random.nextInt(2, 120)));
+            Lateness lateness =
+                    random.nextBoolean() ? Lateness.DAY : Lateness.of(Duration.ofMinutes(random.nextInt(2, 120)));
             start(lateness);
             int lastUp = random.nextInt(90);
             int back = lastUp + random.nextInt(1, 200);
@@ -132,7 +133,8 @@ class OutagesTest {
             }
             withLoss += millisAt(lastUp) < horizon ? 1 : 0;
             assertThat(incidents())
-                    .allMatch(incident -> incident.firstMinute() >= PaperCluster.FIRST_MINUTE + (newLeader ? 0 : lastUp));
+                    .allMatch(
+                            incident -> incident.firstMinute() >= PaperCluster.FIRST_MINUTE + (newLeader ? 0 : lastUp));
         }
         assertThat(withLoss).isGreaterThan(15);
     }

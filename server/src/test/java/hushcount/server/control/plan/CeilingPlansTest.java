@@ -59,18 +59,20 @@ class CeilingPlansTest {
             assertThat(state.schedule().days().getLast().plan()).isEqualTo(wanted);
             spent.addFirst(wanted.calibration().parameters());
             assertThat(Guarantee.ofDays(spent.stream().limit(days).toList()).epsilon())
-                    .isLessThanOrEqualTo(settings.possiblePlans().guaranteeOf(days).epsilon() * 1.005)
+                    .isLessThanOrEqualTo(
+                            settings.possiblePlans().guaranteeOf(days).epsilon() * 1.005)
                     .isLessThanOrEqualTo(window.epsilon());
         }
     }
 
     @Test
     void settingsThat6AcceptedStillOpenAndGoWithoutTheWatchListButImportNoDayWithIt() {
-        Settings settings = settings(largestAccepted(WEEK, "watch.share = 0").privacy().epsilon(), "watch.share = 0.5");
+        Settings settings =
+                settings(largestAccepted(WEEK, "watch.share = 0").privacy().epsilon(), "watch.share = 0.5");
         assertThatThrownBy(() -> WEEK.check(settings)).hasMessageContaining("above the ceiling");
         ControllerState first = new PaperCluster(3, 0, settings).state;
-        ObjectNode stored = Json.MAPPER.valueToTree(
-                Genesis.create(first.topology().roster().nodes(), settings, List.of(), null));
+        ObjectNode stored =
+                Json.MAPPER.valueToTree(Genesis.create(first.topology().roster().nodes(), settings, List.of(), null));
         assertThat(Json.MAPPER
                         .treeToValue(stored.set("ceiling", Json.MAPPER.valueToTree(WEEK)), Genesis.class)
                         .ceiling())
