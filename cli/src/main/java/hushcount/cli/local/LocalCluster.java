@@ -202,7 +202,8 @@ public final class LocalCluster implements AutoCloseable {
         return new Builder(Files.createTempDirectory(TEMPORARY_PREFIX), true);
     }
 
-    private LocalCluster(Builder builder, ClusterDirectory directory, DirectoryLock lock, @Nullable Process janitor) throws IOException {
+    private LocalCluster(Builder builder, ClusterDirectory directory, DirectoryLock lock, @Nullable Process janitor)
+            throws IOException {
         this.dir = builder.dir;
         this.patience = builder.patience;
         this.lock = lock;

@@ -46,7 +46,8 @@ public record Answer(
         DELAYED(
                 "many events arrived late and count in another period than their own, so a rise or fall may be the feed's."),
         INCOMPLETE("an unknown number of this time's events were lost on their way."),
-        DELAYED_AND_INCOMPLETE("some events were lost and others count in another period than their own, so the truth may be higher or lower."),
+        DELAYED_AND_INCOMPLETE(
+                "some events were lost and others count in another period than their own, so the truth may be higher or lower."),
         UNKNOWN(
                 "a key is not listed and so not published, a sum's keys share events, an estimate could be several times off, or a movement has only counts after the caps."),
         ROSE("at most 1 in 20 of the rows that rose or fell is expected to be chance."),
@@ -144,7 +145,8 @@ public record Answer(
         } else {
             quality = reach <= GOOD_WITHIN ? Quality.GOOD : reach <= FAIR_WITHIN ? Quality.FAIR : Quality.ROUGH;
         }
-        return new Answer(figure, unbounded ? Math.max(0, low) : low, unbounded ? null : high, quality, missingMinutes, watch);
+        return new Answer(
+                figure, unbounded ? Math.max(0, low) : low, unbounded ? null : high, quality, missingMinutes, watch);
     }
 
     private static Answer ofMover(JsonNode row) {

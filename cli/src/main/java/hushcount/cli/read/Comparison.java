@@ -305,7 +305,7 @@ final class Comparison {
                 "95% interval",
                 "quality",
                 onWatch.isPresent() ? "counted_until" : "",
- lacksMinutes ? "missing_minutes" : ""));
+                lacksMinutes ? "missing_minutes" : ""));
         for (Line line : lines) {
             Answer answer = line.answer.shown();
             String until = answer.watch() == null ? null : answer.watch().countedUntil();
@@ -316,7 +316,7 @@ final class Comparison {
                     answer.interval(),
                     answer.quality().word(),
                     Objects.requireNonNullElse(until, ""),
- lacksMinutes ? String.valueOf(answer.missingMinutes()) : "");
+                    lacksMinutes ? String.valueOf(answer.missingMinutes()) : "");
         }
         System.out.println(table);
         onWatch.ifPresent(System.err::println);

@@ -61,7 +61,8 @@ final class Display {
         }
         JsonNode row = response.require();
         EarlierRelease.noteOn(response.headers()).ifPresent(System.err::println);
-        System.out.println(row.hasNonNull("withheld") ? "No ratio. " + row.get("withheld").asString() : spelt(row));
+        System.out.println(
+                row.hasNonNull("withheld") ? "No ratio. " + row.get("withheld").asString() : spelt(row));
         if (row.path("ratio_low").asDouble(0) == 0) {
             Map<String, String> key = new LinkedHashMap<>(numerator.parameters());
             key.keySet().removeIf(option -> option.startsWith("_"));

@@ -64,8 +64,11 @@ public record TerminalRows(List<JsonNode> rows, boolean listeners) {
             return "A count is of listeners, each once a day for a key. A sum over keys or days counts them again.";
         }
         boolean movesByCounts = rows.stream()
-                .anyMatch(row -> row.path("movement").isNumber() && row.path("saturated").isNull());
-        String caps = anyHas("estimate") || (anyHas("movement") && !movesByCounts) ? "" : " Those past the caps are left out.";
+                .anyMatch(row ->
+                        row.path("movement").isNumber() && row.path("saturated").isNull());
+        String caps = anyHas("estimate") || (anyHas("movement") && !movesByCounts)
+                ? ""
+                : " Those past the caps are left out.";
         if (rows.stream().allMatch(row -> row.has("type"))) {
             return "Figures are of events of the row's type." + caps;
         }

@@ -71,7 +71,8 @@ final class DayEvidence {
         if (kept == 0) {
             return Optional.of("has no valid event");
         }
-        boolean isSound = tally.invalid < tally.valid && tally.invalid <= Math.max(FEW, tally.valid / VALID_PER_INVALID);
+        boolean isSound =
+                tally.invalid < tally.valid && tally.invalid <= Math.max(FEW, tally.valid / VALID_PER_INVALID);
         return isSound
                 ? Optional.empty()
                 : Optional.of("has %s invalid records among or beside its %s events"

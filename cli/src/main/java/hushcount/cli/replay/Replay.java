@@ -136,7 +136,9 @@ final class Replay {
                     Path folder = key == 0 ? output.folder() : output.folder().resolve(rollupFolder(fields));
                     if (ends % keys.get(key).minutesPerRelease() == 0) {
                         // One listener's late event moves the clock, and with it the cluster's embargo.
-                        Download.ofKey(api, fields, output.format()).asPublished().saveIn(folder, release);
+                        Download.ofKey(api, fields, output.format())
+                                .asPublished()
+                                .saveIn(folder, release);
                     }
                 }
                 releasesWritten.incrementAndGet();

@@ -1,10 +1,9 @@
 package hushcount.cli.report;
 
-import hushcount.cli.read.Answer;
-
 import static hushcount.cli.report.OwnRollup.TYPE;
 
 import hushcount.cli.api.Api;
+import hushcount.cli.read.Answer;
 import hushcount.cli.report.Report.Part;
 import java.time.LocalDate;
 import java.time.ZoneOffset;

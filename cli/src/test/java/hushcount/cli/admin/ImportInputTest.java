@@ -47,7 +47,9 @@ class ImportInputTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"HIVE_UNION_SUBDIR_1/c.parquet", "c.parquet/part-0", "000000_0", "c.PARQUET", "hour=3/c.json.gz"})
+    @ValueSource(
+            strings = {"HIVE_UNION_SUBDIR_1/c.parquet", "c.parquet/part-0", "000000_0", "c.PARQUET", "hour=3/c.json.gz"
+            })
     void aPartitionIsReadWholeOrNotAtAll(String other) throws IOException {
         names.add("lake/plays/dt=2026-03-05/" + other);
 

@@ -123,7 +123,8 @@ class FigureCasesTest {
     @Test
     void theClusterDividesOnlyRowsWithoutGaps() {
         for (JsonNode ratio : cases.required("ratios")) {
-            Object[] row = RatioRow.of(0, tableOf(ratio.required("numerator")), tableOf(ratio.required("denominator")), true)
+            Object[] row = RatioRow.of(
+                            0, tableOf(ratio.required("numerator")), tableOf(ratio.required("denominator")), true)
                     .rows()
                     .findFirst()
                     .orElseThrow();
@@ -170,17 +171,21 @@ class FigureCasesTest {
         try (Connection duck = DriverManager.getConnection("jdbc:duckdb:");
                 Statement sql = duck.createStatement()) {
             sql.execute(Files.readString(Path.of("../examples/sums.sql")));
-            sql.execute("CREATE TABLE parts AS SELECT *, TIMESTAMP '2026-03-05 23:59' AS change_since FROM '" + file + "'");
+            sql.execute(
+                    "CREATE TABLE parts AS SELECT *, TIMESTAMP '2026-03-05 23:59' AS change_since FROM '" + file + "'");
             try (ResultSet found =
                     sql.executeQuery("SELECT unnest(hushcount_sum(day)) FROM parts AS day GROUP BY sum ORDER BY sum")) {
                 for (JsonNode sum : sums) {
                     assertThat(found.next()).isTrue();
                     ObjectNode expected = sum.required("row").asObject().deepCopy();
                     expected.setAll(sum.required("answer").asObject());
-                    for (String column : Stream.of(NUMBERS, MARKS, ANSWER).flatMap(List::stream).toList()) {
+                    for (String column : Stream.of(NUMBERS, MARKS, ANSWER)
+                            .flatMap(List::stream)
+                            .toList()) {
                         assertThat(textsOf(found.getObject(column), column))
                                 .as(sum.required("name").asString())
-                                .containsExactly(textsOf(expected, List.of(column)).getFirst(), column);
+                                .containsExactly(
+                                        textsOf(expected, List.of(column)).getFirst(), column);
                     }
                 }
             }

@@ -30,7 +30,8 @@ class DayEvidenceTest {
                 int sinceLoss = record % RECORDS_A_DAY - firstLost;
                 lines.add(new Line(day, day != damaged || sinceLoss < 0 || sinceLoss >= lost));
             }
-            DayEvidence evidence = read(lines, RECORDS_A_DAY / (1 << random.nextInt(4)) * (random.nextBoolean() ? 1 : 16));
+            DayEvidence evidence =
+                    read(lines, RECORDS_A_DAY / (1 << random.nextInt(4)) * (random.nextBoolean() ? 1 : 16));
 
             assertThat(evidence.doubtAbout(damaged, RECORDS_A_DAY - lost).isPresent()
                             || !evidence.filesWithoutEvents().isEmpty())
@@ -50,7 +51,8 @@ class DayEvidenceTest {
             lines.add(new Line(record % DAYS, record % 101 != 0));
         }
         Collections.shuffle(lines, new Random(1));
-        List<Line> sorted = lines.stream().sorted(Comparator.comparingInt(Line::day)).toList();
+        List<Line> sorted =
+                lines.stream().sorted(Comparator.comparingInt(Line::day)).toList();
         for (DayEvidence evidence : List.of(read(lines, 1000), read(sorted, 1000))) {
             for (int day = 0; day < DAYS; day++) {
                 assertThat(evidence.doubtAbout(day, RECORDS_A_DAY)).isEmpty();

@@ -44,7 +44,9 @@ class SharesIT {
 
     @Test
     void aSmallShareIsNotRoundedToNothing() {
-        assertThat(service.cli(Role.ANALYST).run("get", "track=t2", "type=save", "--over", "type=play").ok())
+        assertThat(service.cli(Role.ANALYST)
+                        .run("get", "track=t2", "type=save", "--over", "type=play")
+                        .ok())
                 .startsWith("0.013");
     }
 
@@ -58,7 +60,9 @@ class SharesIT {
 
     @Test
     void theSumOfTheListedTypesHasNoUpperEnd() {
-        assertThat(service.cli(Role.ANALYST).run("get", "label=Harbour", "--group-by", "type").ok())
+        assertThat(service.cli(Role.ANALYST)
+                        .run("get", "label=Harbour", "--group-by", "type")
+                        .ok())
                 .containsPattern("Sum\n.*\n10,500 +10,500 or more +at least");
     }
 }

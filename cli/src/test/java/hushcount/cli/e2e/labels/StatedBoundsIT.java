@@ -45,7 +45,8 @@ class StatedBoundsIT {
             long seed, String lookups, boolean isDaily, @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path work)
             throws IOException {
         String rollup = PLAYS + (isDaily ? "per_key = 2\npublish = \"daily\"\n" : "per_key = 5\n");
-        try (LabelService started = new LabelService(work, "privacy.lookups = \"" + lookups + "\"\n" + BY_TYPE + rollup)) {
+        try (LabelService started =
+                new LabelService(work, "privacy.lookups = \"" + lookups + "\"\n" + BY_TYPE + rollup)) {
             service = started;
             listen(new Random(seed));
             for (int day = 0; day < DAYS; day++) {
@@ -128,7 +129,9 @@ class StatedBoundsIT {
             long rise = type.getValue()[day][artist] - type.getValue()[day - 1][artist];
             check("movement", row, numberIn(row, "movement_low"), numberIn(row, "movement_high"), rise);
             if (row.path("moved").asBoolean(false)) {
-                assertThat(Long.signum(row.required("movement").asLong())).as("%s", row).isEqualTo(Long.signum(rise));
+                assertThat(Long.signum(row.required("movement").asLong()))
+                        .as("%s", row)
+                        .isEqualTo(Long.signum(rise));
             }
         }
     }
@@ -160,7 +163,9 @@ class StatedBoundsIT {
     private void checkReport() throws IOException {
         var report = service.cli(Role.ANALYST)
                 .run("report", "track=t1", "type=skip", "--from=2026-03-05", "--to=2026-03-05", "--out=report");
-        Path csv = service.cli(Role.ANALYST).workDir().resolve(report.ok().lines().toList().getLast());
+        Path csv = service.cli(Role.ANALYST)
+                .workDir()
+                .resolve(report.ok().lines().toList().getLast());
 
         assertThat(csv).content().contains("quality,missing_minutes\n").containsPattern("\ntotal,.*,1320\n");
         assertThat(report.err()).contains("1,320 of its minutes have no release");

@@ -32,7 +32,16 @@ class WatchedBacklogIT {
         service.advanceTo("06T08:00");
         var backlog = IntStream.range(0, 3000)
                 .mapToObj(user -> Map.of(
-                        "event_id", "held", "user", "held" + user, "track", "dawn", "region", "US", "time", at("06T06:00")))
+                        "event_id",
+                        "held",
+                        "user",
+                        "held" + user,
+                        "track",
+                        "dawn",
+                        "region",
+                        "US",
+                        "time",
+                        at("06T06:00")))
                 .toList();
         service.api(Role.INGEST).query("/v1/events", backlog).require();
         service.advanceTo("06T18:10");

@@ -72,7 +72,15 @@ class SumsTest {
             assertThat(divided).isGreaterThan(100);
         }
         assertThat(sums.stream().map(sum -> sum.answer.quality().word()).distinct())
-                .containsExactlyInAnyOrder("good", "fair", "rough", "at least", "noise", "delayed", "incomplete", "delayed and incomplete");
+                .containsExactlyInAnyOrder(
+                        "good",
+                        "fair",
+                        "rough",
+                        "at least",
+                        "noise",
+                        "delayed",
+                        "incomplete",
+                        "delayed and incomplete");
     }
 
     private static Optional<Ratio> parse(String row) {
