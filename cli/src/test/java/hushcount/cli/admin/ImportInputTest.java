@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -106,7 +107,7 @@ class ImportInputTest {
         return new ImportInput(List.of("s3://store/" + pattern + "?region=eu-west-1"), List.of(leftOut), _ -> bucket);
     }
 
-    private TreeMap<String, Long> list(String prefix) {
+    private NavigableMap<String, Long> list(String prefix) {
         TreeMap<String, Long> sizes = new TreeMap<>();
         names.stream().filter(name -> name.startsWith(prefix)).forEach(name -> sizes.put(name, (long) name.length()));
         return sizes;
