@@ -1,6 +1,5 @@
 package hushcount.simulation;
 
-
 import hushcount.formats.Minutes;
 import hushcount.formats.output.RowFormat;
 import hushcount.privacy.KeyCodec;
