@@ -120,14 +120,14 @@ class StatedBoundsIT {
     private void checkSkips(int day, int artist) {
         JsonNode row = sumOf("/v1/counts", day, artist, "skip");
         Answer answer = Answer.of(row, false);
-        check("sum", row, answer.low(), answer.high(), skips[day][artist]);
+        check("sum", row, answer.low(), answer.high(), (double) skips[day][artist]);
     }
 
     private void checkMovement(int day, int artist) {
         for (var type : Map.of("play", plays, "skip", skips).entrySet()) {
             JsonNode row = sumOf("/v1/movers", day, artist, type.getKey());
             long rise = type.getValue()[day][artist] - type.getValue()[day - 1][artist];
-            check("movement", row, numberIn(row, "movement_low"), numberIn(row, "movement_high"), rise);
+            check("movement", row, numberIn(row, "movement_low"), numberIn(row, "movement_high"), (double) rise);
             if (row.path("moved").asBoolean(false)) {
                 assertThat(Long.signum(row.required("movement").asLong()))
                         .as("%s", row)
