@@ -56,7 +56,7 @@ class SumsTest {
             for (int sum = 0; sum < SUMS; sum++) {
                 assertThat(found.get(sum))
                         .as("sum %d", sum)
-                        .isEqualTo(Arrays.stream(sums.get(sum).answer.cellsAfter(false))
+                        .isEqualTo(Arrays.stream(sums.get(sum).answer.cellsAfter(Answer.Extras.NONE))
                                 .map(String::valueOf)
                                 .collect(Collectors.joining("|")));
             }
@@ -72,7 +72,15 @@ class SumsTest {
             assertThat(divided).isGreaterThan(100);
         }
         assertThat(sums.stream().map(sum -> sum.answer.quality().word()).distinct())
-                .containsExactlyInAnyOrder("good", "fair", "rough", "at least", "noise", "delayed", "incomplete");
+                .containsExactlyInAnyOrder(
+                        "good",
+                        "fair",
+                        "rough",
+                        "at least",
+                        "noise",
+                        "delayed",
+                        "incomplete",
+                        "delayed and incomplete");
     }
 
     private static void install(Database database) {
