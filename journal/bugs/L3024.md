@@ -18,4 +18,7 @@
 
 **Idea for the fix.** Pause a partition for a record that is only minutes ahead. Without kept refusals, treat a run whose records are mostly early as one whose records are all invalid: fail, and leave the offsets. A single stray time must not stop the connector.
 
-Open.
+**Fixed in part.** Without kept refusals, the connector fails once 100 records in a row were early, and does not commit the batch that shows it. `UploaderTest.manyEarlyEventsInARowAreNotFinalButAStrayOneIs` failed before.
+
+**Still open.** Fewer than that, or early records among others, are refused and counted in the totals, and the offsets pass them, as they do `late` ones. `norAreAFewThatWouldCountAMinuteLater` is the expected failure.
+A whole fix would hold such records and send them again, with the partition's offset kept behind them.

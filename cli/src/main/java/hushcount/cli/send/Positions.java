@@ -138,7 +138,12 @@ final class Positions {
 
     /** A step without a final receipt stays first, so that nothing after it is ever committed. */
     private void awaitFirstReceipt() {
-        if (waiting.getFirst().receipt.join() != Receipt.FINAL) {
+        Receipt receipt = waiting.getFirst().receipt.join();
+        if (receipt == Receipt.EARLY) {
+            throw new Failure("100 records in a row were early, so the offsets stay before the last of them. Check their times and"
+                    + " zone, and run the command again once their time has come, or give --refused to keep them and go on.");
+        }
+        if (receipt != Receipt.FINAL) {
             throw new Failure(
                     "some records got no verdict, so their offsets are not committed. Run the command again.");
         }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sun.net.httpserver.HttpServer;
 import hushcount.client.HushcountClient;
 import hushcount.fixtures.Eventually;
+import hushcount.fixtures.KnownBug;
 import hushcount.fixtures.Loopback;
 import hushcount.rpc.RpcServer;
 import hushcount.wire.HashRange;
@@ -32,6 +33,7 @@ class UploaderTest {
     private final AtomicInteger countedAfterWriteOff = new AtomicInteger();
     private volatile boolean stuck = true;
     private volatile int firstShard;
+    private volatile Verdict verdict = Verdict.COUNTED;
 
     @Test
     void healthyShardsGetAWholeInputWhileOneIsStuckAndNothingIsLost() throws Exception {
@@ -79,6 +81,34 @@ class UploaderTest {
                 upload(proven, 1, 1);
                 proven.add(eventThatLacksTheNewField());
                 assertThat(proven.flush().join()).isEqualTo(Receipt.FINAL);
+            } finally {
+                http.stop(0);
+            }
+        }
+    }
+
+    @Test
+    void manyEarlyEventsInARowAreNotFinalButAStrayOneIs() throws Exception {
+        assertThat(receiptAfterEarlyEvents(1)).isEqualTo(Receipt.FINAL);
+        assertThat(receiptAfterEarlyEvents(100)).isNotEqualTo(Receipt.FINAL);
+    }
+
+    @Test
+    @KnownBug(ids = "L3024", shownBy = "the receipt of early events")
+    void norAreAFewThatWouldCountAMinuteLater() throws Exception {
+        assertThat(receiptAfterEarlyEvents(50)).as("the receipt of early events").isNotEqualTo(Receipt.FINAL);
+    }
+
+    private Receipt receiptAfterEarlyEvents(int events) throws Exception {
+        stuck = false;
+        verdict = Verdict.EARLY;
+        try (RpcServer node = Loopback.bind(address -> new RpcServer(address, null, _ -> true))) {
+            node.register(Ingest.METHOD, request -> completedFuture(answer(request)));
+            HttpServer http = serveRoute(node.port());
+            try (HushcountClient client = connect(http)) {
+                Uploader uploader = new Uploader(client, new Totals(), new RefusalSamples(""));
+                upload(uploader, events, 10);
+                return uploader.flush().join();
             } finally {
                 http.stop(0);
             }
@@ -161,7 +191,7 @@ class UploaderTest {
             return new Ingest.Busy();
         }
         Verdicts verdicts = new Verdicts(part.batch().count());
-        IntStream.range(0, verdicts.size()).forEach(event -> verdicts.set(event, Verdict.COUNTED, 1));
+        IntStream.range(0, verdicts.size()).forEach(event -> verdicts.set(event, verdict, 1));
         (part.shard() < SHARDS ? counted : countedAfterWriteOff).addAndGet(verdicts.size());
         return new Ingest.Judged(verdicts);
     }
