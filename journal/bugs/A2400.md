@@ -11,6 +11,6 @@ A `user` with a fraction is refused in JSON's text too, since `"77.0"` beside `7
 
 **Cost.** A CSV producer whose event ids really are like `12.0` must give `--csv as-written`, and so must a JSON producer with such listeners.
 
-**Not covered.** In JSON, an event id or a key such as `"2.0"` is taken as it stands: there, text is what its writer meant, and titles and versions have that form. `12.345` passes in CSV with a warning, and is now never changed.
+**Not covered.** In JSON, an event id or a key such as `"2.0"` is taken as it stands: there, text is what its writer meant, and titles and versions have that form. A key such as `12.345` passes in CSV with a warning, and is now never changed.
 
 **Tests.** `AlteredIdsTest.aCellThatIsTakenWithoutRestoreIsTheSameIdWithIt` is seeded, and failed before, as did 25 cases beside it. The three scripts and their controls pass.

@@ -108,28 +108,34 @@ final class GroupOffsets implements ConsumerRebalanceListener {
         return spots.isEmpty() ? Optional.empty() : Optional.of(unread);
     }
 
-    /**
-     * Lets newly assigned partitions be read. Kafka deletes a group's offsets with their topic, unless the group's coordinator
-     * misses that, so those of an earlier topic start over.
-     */
+    /** Lets newly assigned partitions be read, each from where this cluster's records of the present topic end. */
     void checkAssigned() {
         if (unchecked.isEmpty()) {
             return;
         }
         startOverIfTopicChanged();
-        Map<TopicPartition, OffsetAndMetadata> committed =
-                new HashMap<>(consumer.committed(unchecked, COMMIT_PATIENCE));
-        Set<TopicPartition> old = ofEarlierTopic(committed);
-        committed.values().removeIf(offset -> offset == null || !Mark.isOfOtherRun(offset, run));
-        committed.keySet().removeAll(old);
-        if (!committed.isEmpty()) {
-            returnToBookmark(committed.keySet());
+        Map<Provenance, Map<TopicPartition, OffsetAndMetadata>> committed = committedBy(unchecked);
+        if (committed.containsKey(Provenance.OTHER_RUN)) {
+            returnToBookmark(committed.get(Provenance.OTHER_RUN).keySet());
         }
-        if (!old.isEmpty()) {
-            startOver(old);
+        if (committed.containsKey(Provenance.EARLIER_TOPIC)) {
+            startOver(committed.get(Provenance.EARLIER_TOPIC).keySet());
         }
         consumer.resume(Set.copyOf(unchecked));
         unchecked.clear();
+    }
+
+    private Map<Provenance, Map<TopicPartition, OffsetAndMetadata>> committedBy(Set<TopicPartition> partitions) {
+        Map<Integer, Bookmark.Spot> spots = bookmark.read();
+        return consumer.committed(partitions).entrySet().stream()
+                .filter(offset -> offset.getValue() != null)
+                .collect(Collectors.groupingBy(
+                        offset -> Provenance.of(
+                                offset.getValue(),
+                                topic,
+                                run,
+                                Optional.ofNullable(spots.get(offset.getKey().partition()))),
+                        Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)));
     }
 
     /** What another run's connector has read was not sent here. */
@@ -137,11 +143,11 @@ final class GroupOffsets implements ConsumerRebalanceListener {
         Map<Integer, Bookmark.Spot> spots = bookmark.read();
         consumer.beginningOffsets(partitions).forEach((partition, first) -> {
             Bookmark.Spot spot = spots.get(partition.partition());
-            long next = spot == null ? first : topic.mayHaveBeen(spot.topicId()) ? spot.offset() : 0;
+            long next = spots.isEmpty() ? first : spot != null && topic.mayHaveBeen(spot.topicId()) ? spot.offset() : 0;
             positions.restartAt(partition, next);
             consumer.seek(partition, next);
             Progress.note(
-                    ("The group's offset in %s is that of another run of the cluster, such as a rehearsal. This one goes on"
+                    ("The group's offset in %s may be that of another run of the cluster, such as a rehearsal. This one goes on"
                                     + " from its own, %d.")
                             .formatted(TopicRecords.sourceOf(partition), next));
         });
@@ -153,28 +159,7 @@ final class GroupOffsets implements ConsumerRebalanceListener {
 
     /** A group that an earlier release began, or whose offsets were set by hand, may commit nothing for a week. */
     void noteInBookmark(Set<TopicPartition> partitions) {
-        Map<TopicPartition, OffsetAndMetadata> committed = new HashMap<>(consumer.committed(partitions));
-        committed.keySet().removeAll(ofEarlierTopic(committed));
-        committed.values().removeIf(offset -> offset == null || Mark.isOfOtherRun(offset, run));
-        bookmark.note(committed);
-    }
-
-    /** An offset that was set by hand is taken as it is meant. Of an earlier release's, only the bookmark knows the topic. */
-    private Set<TopicPartition> ofEarlierTopic(Map<TopicPartition, OffsetAndMetadata> committed) {
-        Map<TopicPartition, OffsetAndMetadata> marked = new HashMap<>(committed);
-        marked.values().removeIf(offset -> offset == null || !Mark.isOn(offset));
-        Map<Integer, Bookmark.Spot> spots = topic.isKnown()
-                        && marked.values().stream()
-                                .anyMatch(offset -> Mark.topicOf(offset).isEmpty())
-                ? bookmark.read()
-                : Map.of();
-        marked.entrySet()
-                .removeIf(offset -> Mark.topicOf(offset.getValue())
-                        .or(() -> Optional.ofNullable(spots.get(offset.getKey().partition()))
-                                .map(Bookmark.Spot::topicId))
-                        .map(topic::mayHaveBeen)
-                        .orElse(true));
-        return marked.keySet();
+        bookmark.note(committedBy(partitions).getOrDefault(Provenance.TRUSTED, Map.of()));
     }
 
     /**
@@ -214,14 +199,10 @@ final class GroupOffsets implements ConsumerRebalanceListener {
         }
     }
 
-    /** Without those of an earlier topic or of another run, which stay until their partition's next commit. */
+    /** Without those that are signed for an earlier topic or another run, which stay until their partition's next commit. */
     Map<TopicPartition, OffsetAndMetadata> committedInTopic(Set<TopicPartition> partitions) {
         Map<TopicPartition, OffsetAndMetadata> committed = new HashMap<>(consumer.committed(partitions));
-        committed
-                .values()
-                .removeIf(offset -> offset == null
-                        || Mark.isOfOtherRun(offset, run)
-                        || !Mark.topicOf(offset).map(topic::mayHaveBeen).orElse(true));
+        committed.values().removeIf(offset -> offset == null || Provenance.of(offset, topic, run, Optional.empty()) != Provenance.TRUSTED);
         return committed;
     }
 
@@ -363,7 +344,7 @@ final class GroupOffsets implements ConsumerRebalanceListener {
 
     private void commit(Map<TopicPartition, OffsetAndMetadata> offsets) {
         Map<TopicPartition, OffsetAndMetadata> marked = new HashMap<>(offsets);
-        marked.replaceAll((_, offset) -> Mark.signed(offset, topic.id(), run));
+        marked.replaceAll((_, offset) -> Mark.signed(offset, Mark.Signature.of(topic, run)));
         consumer.commitSync(marked, COMMIT_PATIENCE);
         bookmark.note(offsets);
     }

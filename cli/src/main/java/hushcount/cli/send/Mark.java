@@ -2,9 +2,9 @@ package hushcount.cli.send;
 
 import hushcount.formats.Json;
 import hushcount.server.identity.Sha256;
-import hushcount.wire.Greeting;
 import java.nio.ByteBuffer;
 import java.util.Collection;
+import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -13,15 +13,21 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The metadata of a connector's commits, which tells them from those of Kafka's tools. An offset that is held back also says how
- * far its options have read, so that records which Kafka deletes after that are not taken for unread. It also names the topic's id,
- * since a group's offsets can outlive their topic, and the cluster's run, since a rehearsal has the live cluster's default group.
+ * far its options have read, so that records which Kafka deletes after that are not taken for unread.
  *
  * @param options a digest of those that decide whether a record is an event
  */
 record Mark(String options) {
     private static final String NAME = "hushcount";
-    private static final Pattern SIGNATURE = Pattern.compile(NAME + " topic=(?<topic>\\S+) run=(?<run>\\S*)");
+    private static final Pattern SIGNATURE = Pattern.compile(NAME + " kafka=(\\S+) topic=(\\S+) run=(\\S*)");
     private static final int DIGEST_CHARACTERS = 16;
+
+    /** What a commit was for; see {@link Provenance}. */
+    record Signature(String kafka, String topicId, String run) {
+        static Signature of(TopicIdentity topic, String run) {
+            return new Signature(digest(List.of(topic.kafkaCluster())), topic.id(), run);
+        }
+    }
 
     static String digest(Collection<?> options) {
         return Sha256.of(ByteBuffer.wrap(Json.write(options))).substring(0, DIGEST_CHARACTERS);
@@ -36,27 +42,17 @@ record Mark(String options) {
     }
 
     /** The offset must be {@link #plain} or {@link #held}. */
-    static OffsetAndMetadata signed(OffsetAndMetadata marked, String topicId, String run) {
-        String metadata = "%s topic=%s run=%s%s"
-                .formatted(NAME, topicId, run, marked.metadata().substring(NAME.length()));
+    static OffsetAndMetadata signed(OffsetAndMetadata marked, Signature by) {
+        String metadata = "%s kafka=%s topic=%s run=%s%s"
+                .formatted(NAME, by.kafka, by.topicId, by.run, marked.metadata().substring(NAME.length()));
         return new OffsetAndMetadata(marked.offset(), marked.leaderEpoch(), metadata);
     }
 
     /** Empty if Kafka's tools or a release before 7.0.0 committed it. */
-    static Optional<String> topicOf(OffsetAndMetadata committed) {
-        return signatureOf(committed).map(signature -> signature.group("topic"));
-    }
-
-    /** Whether another cluster than this run may have got the records before it. Nodes of 6.0.0 give an empty run. */
-    static boolean isOfOtherRun(OffsetAndMetadata committed, String run) {
-        return signatureOf(committed)
-                .map(signature -> signature.group("run"))
-                .filter(theirs -> !theirs.isEmpty() && (!theirs.equals(run) || run.equals(Greeting.HALTED)))
-                .isPresent();
-    }
-
-    private static Optional<Matcher> signatureOf(OffsetAndMetadata committed) {
-        return Optional.of(SIGNATURE.matcher(committed.metadata())).filter(Matcher::lookingAt);
+    static Optional<Signature> signatureOf(OffsetAndMetadata committed) {
+        return Optional.of(SIGNATURE.matcher(committed.metadata()))
+                .filter(Matcher::lookingAt)
+                .map(parts -> new Signature(parts.group(1), parts.group(2), parts.group(3)));
     }
 
     OffsetAndMetadata held(OffsetAndMetadata offset, long firstUnread) {

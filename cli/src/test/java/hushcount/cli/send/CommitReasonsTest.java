@@ -85,6 +85,23 @@ class CommitReasonsTest {
     }
 
     @Test
+    void aRehearsalsPartitionThatTheBookmarkLacksIsOwedFromItsStart() throws IOException {
+        History history = new History(0, true);
+        history.topic.addPartition();
+        TopicPartition added = history.topic.partitions.getLast();
+        history.topic.append(added, play("song"));
+        history.new Connector("song", true, "trial", new LaggingBookmark()).work();
+        history.accounted.clear();
+        while (history.topic.earliest(added) == 0) {
+            history.topic.deleteSome();
+        }
+
+        history.new Connector("song", true).work();
+
+        assertThat(history.accounted).containsExactly(new Place(0, 1, 0));
+    }
+
+    @Test
     @KnownBug(ids = "L1075", shownBy = "committed without a reason")
     void withoutTopicIdsAnOffsetThatOutlivesItsTopicIsNotTrusted() throws IOException {
         History history = new History(0, false);

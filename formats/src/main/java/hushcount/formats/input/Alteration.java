@@ -40,9 +40,14 @@ enum Alteration {
             "-?[1-9][0-9]{0,2}\\.000",
             "may be a number with a fraction, or one with a dot between its thousands",
             UnaryOperator.identity()),
-    /** As common among real ids, such as {@code 12.345}. */
+    /** A key may well be {@code 12.345}, but hardly a listener or an event. */
+    ONE_SEPARATOR(
+            "-?[1-9][0-9]{0,2}[. ][0-9]{3}",
+            "may be a number with a separator between its thousands",
+            Alteration::withoutGrouping),
+    /** Or an IP address. */
     PERHAPS_GROUPED_DIGITS(
-            "-?[1-9][0-9]{0,2}((\\.[0-9]{3})+| [0-9]{3})",
+            "-?[1-9][0-9]{0,2}(\\.[0-9]{3})+",
             "may be a number with separators between its thousands", UnaryOperator.identity()),
     /** As common among real titles, such as {@code '39}. */
     PERHAPS_TEXT_MARK("'[0-9]+", "may start with the apostrophe that marks a number as text", UnaryOperator.identity());
@@ -116,8 +121,8 @@ enum Alteration {
     }
 
     /** Whether so few real ids have this form that CSV refuses it. The others are never changed, and get a warning. */
-    boolean isLikely() {
-        return this != PERHAPS_GROUPED_DIGITS && this != PERHAPS_TEXT_MARK;
+    boolean isLikely(boolean namesListenerOrEvent) {
+        return (this != ONE_SEPARATOR || namesListenerOrEvent) && this != PERHAPS_GROUPED_DIGITS && this != PERHAPS_TEXT_MARK;
     }
 
     /** A title may well be a number. */

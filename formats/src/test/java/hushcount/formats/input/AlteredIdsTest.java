@@ -96,6 +96,13 @@ class AlteredIdsTest {
     }
 
     @Test
+    void aListenerOrAnEventWithOneDotBetweenItsThousandsIsRefused() throws IOException {
+        assertThat(partsOf("1.001,#,u,t", null)).isEmpty();
+        assertThat(partsOf("e,#,1 001,t", null)).isEmpty();
+        assertThat(partsOf("1.001,#,1.002,1.003", "restore")).containsExactly("1001", "1002", "1.003");
+    }
+
+    @Test
     void threeZerosAfterADotHaveTwoReadingsAndGetNeither() throws IOException {
         assertThat(read(COMMAS + "e,#,u,77.000", null).getFirst()).contains("whole numbers");
         assertThat(read(COMMAS + "e,#,u,77.000", "restore").getFirst()).contains("whole numbers");
