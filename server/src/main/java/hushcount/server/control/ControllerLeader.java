@@ -12,6 +12,7 @@ import hushcount.server.control.orders.Fencing;
 import hushcount.server.control.orders.LeaseBook;
 import hushcount.server.control.orders.Maintenance;
 import hushcount.server.control.orders.OrderEnvelope;
+import hushcount.server.control.orders.Outages;
 import hushcount.server.control.orders.Protocol.Outcome;
 import hushcount.server.control.orders.Ruling;
 import hushcount.server.control.orders.StoreOrders;
@@ -106,6 +107,7 @@ final class ControllerLeader {
     private final StoreScouts scouts;
     private final PlanningRounds planning;
     private final Punctuality punctuality;
+    private final Outages outages = new Outages();
     private @Nullable Double lastReleaseLagSeconds;
     private long handOverAtMillis;
     private int handOvers;
@@ -164,6 +166,7 @@ final class ControllerLeader {
         log.commit(Fencing.lift(state(), office.leases()).filter(_ -> hasHeardAllThatRun()));
         log.commit(Fencing.reinstate(state(), nodeReports).filter(_ -> hasHeardAllThatRun()));
         OptionalLong now = now();
+        log.commit(outages.mark(state(), nodeReports, now, env.currentTimeMillis()));
         log.commit(expiry.observe(state(), lagMillis(now), steadyMillis()));
         sendMark();
         if (log.commit(Calendar.publish(state(), nodeReports)
