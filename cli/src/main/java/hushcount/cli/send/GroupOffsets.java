@@ -202,7 +202,10 @@ final class GroupOffsets implements ConsumerRebalanceListener {
     /** Without those that are signed for an earlier topic or another run, which stay until their partition's next commit. */
     Map<TopicPartition, OffsetAndMetadata> committedInTopic(Set<TopicPartition> partitions) {
         Map<TopicPartition, OffsetAndMetadata> committed = new HashMap<>(consumer.committed(partitions));
-        committed.values().removeIf(offset -> offset == null || Provenance.of(offset, topic, run, Optional.empty()) != Provenance.TRUSTED);
+        committed
+                .values()
+                .removeIf(offset ->
+                        offset == null || Provenance.of(offset, topic, run, Optional.empty()) != Provenance.TRUSTED);
         return committed;
     }
 

@@ -140,8 +140,9 @@ final class Positions {
     private void awaitFirstReceipt() {
         Receipt receipt = waiting.getFirst().receipt.join();
         if (receipt == Receipt.EARLY) {
-            throw new Failure("100 records in a row were early, so the offsets stay before the last of them. Check their times and"
-                    + " zone, and run the command again once their time has come, or give --refused to keep them and go on.");
+            throw new Failure(
+                    "100 records in a row were early, so the offsets stay before the last of them. Check their times and"
+                            + " zone, and run the command again once their time has come, or give --refused to keep them and go on.");
         }
         if (receipt != Receipt.FINAL) {
             throw new Failure(

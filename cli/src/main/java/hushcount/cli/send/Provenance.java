@@ -19,7 +19,8 @@ enum Provenance {
         Optional<Mark.Signature> signature = Mark.signatureOf(committed);
         // MirrorMaker translates another Kafka cluster's offsets, and copies their marks.
         boolean isMirrored = signature
-                .filter(signed -> !signed.kafka().equals(Mark.Signature.of(topic, run).kafka()))
+                .filter(signed ->
+                        !signed.kafka().equals(Mark.Signature.of(topic, run).kafka()))
                 .isPresent();
         if (!Mark.isOn(committed) || isMirrored) {
             return TRUSTED;

@@ -2,6 +2,8 @@ package hushcount.cli.send;
 
 import hushcount.cli.api.Failure;
 import hushcount.client.HushcountClient;
+import hushcount.wire.Verdict;
+import hushcount.wire.Verdicts;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Collection;
@@ -11,8 +13,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import hushcount.wire.Verdict;
-import hushcount.wire.Verdicts;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -118,7 +118,8 @@ public final class Uploader implements Destination {
             Receipt receipt = full.settle(verdicts);
             return receipt == Receipt.NO_VERDICT && full.refillAfter(verdicts)
                     ? judge(full)
-                    : CompletableFuture.completedFuture(new Judged(receipt.and(checkNewFields(full)).and(checkTimes(verdicts)), full.refused()));
+                    : CompletableFuture.completedFuture(
+                            new Judged(receipt.and(checkNewFields(full)).and(checkTimes(verdicts)), full.refused()));
         });
     }
 

@@ -96,7 +96,9 @@ class UploaderTest {
     @Test
     @KnownBug(ids = "L3024", shownBy = "the receipt of early events")
     void norAreAFewThatWouldCountAMinuteLater() throws Exception {
-        assertThat(receiptAfterEarlyEvents(50)).as("the receipt of early events").isNotEqualTo(Receipt.FINAL);
+        assertThat(receiptAfterEarlyEvents(50))
+                .as("the receipt of early events")
+                .isNotEqualTo(Receipt.FINAL);
     }
 
     private Receipt receiptAfterEarlyEvents(int events) throws Exception {

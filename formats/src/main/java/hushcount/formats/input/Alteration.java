@@ -43,8 +43,7 @@ enum Alteration {
     /** A key may well be {@code 12.345}, but hardly a listener or an event. */
     ONE_SEPARATOR(
             "-?[1-9][0-9]{0,2}[. ][0-9]{3}",
-            "may be a number with a separator between its thousands",
-            Alteration::withoutGrouping),
+            "may be a number with a separator between its thousands", Alteration::withoutGrouping),
     /** Or an IP address. */
     PERHAPS_GROUPED_DIGITS(
             "-?[1-9][0-9]{0,2}(\\.[0-9]{3})+",
@@ -122,7 +121,9 @@ enum Alteration {
 
     /** Whether so few real ids have this form that CSV refuses it. The others are never changed, and get a warning. */
     boolean isLikely(boolean namesListenerOrEvent) {
-        return (this != ONE_SEPARATOR || namesListenerOrEvent) && this != PERHAPS_GROUPED_DIGITS && this != PERHAPS_TEXT_MARK;
+        return (this != ONE_SEPARATOR || namesListenerOrEvent)
+                && this != PERHAPS_GROUPED_DIGITS
+                && this != PERHAPS_TEXT_MARK;
     }
 
     /** A title may well be a number. */

@@ -77,7 +77,10 @@ final class CsvCells {
      */
     static @Nullable String checkAlteration(Value value, EventLayout layout, int source) {
         Alteration alteration = layout.has(CsvHabit.AS_WRITTEN) ? null : Alteration.of(value);
-        if (alteration == null || !alteration.isLikely(layout.mayHold(source, EventLayout.USER_PART) || layout.mayHold(source, EventLayout.ID_PART)) || !(layout.holdsIds(source) || alteration.befallsNames())) {
+        if (alteration == null
+                || !alteration.isLikely(
+                        layout.mayHold(source, EventLayout.USER_PART) || layout.mayHold(source, EventLayout.ID_PART))
+                || !(layout.holdsIds(source) || alteration.befallsNames())) {
             return null;
         }
         String doubt = alteration.whyNotUndone(value);
