@@ -39,7 +39,10 @@ public final class Outages {
     /** By shard, the cluster's time when this leader last saw that it could take events. */
     private Map<Integer, Long> lastOpenMillis = Map.of();
 
+    /** The last look at which the nodes agreed on the time, by that time and by the steady clock. */
     private long lastLookMillis;
+
+    private long lastLookSteadyMillis;
 
     /**
      * Must precede every publication, so that no minute is read before it has its mark.
@@ -47,7 +50,7 @@ public final class Outages {
      * @param ownMillis this node's clock, which stands in while the nodes agree on no time
      */
     public Optional<ControllerState> mark(
-            ControllerState state, NodeReports nodeReports, OptionalLong agreedMillis, long ownMillis) {
+            ControllerState state, NodeReports nodeReports, OptionalLong agreedMillis, long ownMillis, long steadyMillis) {
         Progress progress = state.progress();
         if (progress.testClockMillis() != 0) {
             // Such a clock skips hours on purpose.
@@ -60,18 +63,24 @@ public final class Outages {
         Map<Integer, Long> open = new HashMap<>();
         Set<Long> starts = new TreeSet<>();
         for (LedgerShard shard : state.topology().ledgers()) {
-            long since = Math.max(
-                    lastOpenMillis.getOrDefault(shard.id(), lastLookMillis),
-                    Minutes.startMillis(progress.nextMinute()));
+            long lastOpen = lastOpenMillis.getOrDefault(shard.id(), lastLookMillis);
+            long since = Math.max(lastOpen, Minutes.startMillis(progress.nextMinute()));
+            if (lastOpen == lastLookMillis && lastOpen != 0) {
+                // The minutes that a clock skips while the shard is open took no time, so nobody listened in them.
+                since = Math.max(since, now - (steadyMillis - lastLookSteadyMillis));
+            }
             boolean isOpen = dayIsOpen && nodeReports.isLed(shard);
             // A leader may seal the minutes and be gone again before it has reported.
             if (now - since >= SHORTEST_MILLIS && (isOpen || Minutes.of(since) < progress.firstUnagreedMinute())) {
                 starts.add(since);
             }
-            open.put(shard.id(), isOpen ? now : since);
+            open.put(shard.id(), isOpen ? now : agreedMillis.isPresent() ? since : lastOpen);
         }
         lastOpenMillis = open;
-        lastLookMillis = agreedMillis.orElse(lastLookMillis);
+        if (agreedMillis.isPresent()) {
+            lastLookMillis = now;
+            lastLookSteadyMillis = steadyMillis;
+        }
         ControllerState next = state;
         for (long since : starts) {
             next = withLateMinutes(next, since, now);

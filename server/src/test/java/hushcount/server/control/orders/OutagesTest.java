@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 class OutagesTest {
     private PaperCluster cluster;
     private Outages outages;
+    private long leaptMillis;
 
     private void start(Lateness lateness) {
         cluster = new PaperCluster(3, 0, Settings.DEFAULT.withLateness(lateness));
@@ -39,7 +40,7 @@ class OutagesTest {
         cluster.freeze(millisAt(minute));
         cluster.restarted = !isLed;
         cluster.report((_, _) -> List.of());
-        outages.mark(cluster.state, cluster.nodeReports, OptionalLong.of(millisAt(minute)), 0)
+        outages.mark(cluster.state, cluster.nodeReports, OptionalLong.of(millisAt(minute)), 0, millisAt(minute) - leaptMillis)
                 .ifPresent(cluster::commit);
     }
 
@@ -96,6 +97,27 @@ class OutagesTest {
 
         cluster.order(new AdminRequest.RemoveIncident(incident(30, 59)));
         run(152, 160, true);
+        assertThat(incidents()).isEmpty();
+    }
+
+    @Test
+    void aLeaderThatWasPausedMarksThatTime() {
+        start(Lateness.DAY);
+        run(0, 30, true);
+
+        lookAt(180, true);
+
+        assertThat(incidents()).containsExactly(incident(30, 59));
+    }
+
+    @Test
+    void aClockThatLeapsWhileTheShardsAreOpenMarksNothing() {
+        start(Lateness.DAY);
+        run(0, 30, true);
+        leaptMillis = millisAt(180) - millisAt(30);
+
+        run(180, 185, true);
+
         assertThat(incidents()).isEmpty();
     }
 
