@@ -41,6 +41,10 @@ public record DelayedEvents(Noisy counted, Noisy movedIn, Noisy movedOut, Noisy 
             return new Noisy(factor * value, factor * factor * variance);
         }
 
+        boolean standsClear() {
+            return value > reach();
+        }
+
         private double reach() {
             return SURE * Math.sqrt(variance);
         }
@@ -144,7 +148,7 @@ public record DelayedEvents(Noisy counted, Noisy movedIn, Noisy movedOut, Noisy 
     }
 
     private boolean isMany(Noisy moved) {
-        return moved.value > moved.reach() && moved.value >= Math.max(FEWEST, MANY * counted.value);
+        return moved.standsClear() && moved.value >= Math.max(FEWEST, MANY * counted.value);
     }
 
     private boolean isSurelyFew(Noisy moved) {
