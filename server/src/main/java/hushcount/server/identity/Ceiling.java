@@ -5,6 +5,10 @@ import hushcount.privacy.Parameters;
 import hushcount.privacy.adaptive.Allowance;
 import hushcount.privacy.adaptive.PossiblePlans;
 import hushcount.server.settings.Settings;
+import hushcount.privacy.KeptShare;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.Optional;
 import java.util.OptionalDouble;
 import org.jspecify.annotations.Nullable;
@@ -67,16 +71,28 @@ public record Ceiling(
 
     /** Throws {@link IllegalArgumentException} for settings above it. */
     public void check(Settings settings) {
+        check(settings, List.of());
+    }
+
+    /** @param planned of the cluster's days. A {@code kept} table that one of them has, as 6.0.0 allowed, spends nothing more. */
+    public void check(Settings settings, List<Parameters> planned) {
         check("epsilon", settings.privacy().epsilon(), epsilon);
         check("delta", settings.privacy().delta(), delta);
-        if (settings.privacy().keys().stream()
-                .anyMatch(key -> !key.rule().kept().rows().isEmpty())) {
+        if (!keptTablesOf(planned).containsAll(keptTablesOf(List.of(settings.privacy())))) {
             throw new IllegalArgumentException(
                     "rollups.kept cannot be used under a ceiling, since measuring a table spends a budget that the cluster cannot count");
         }
         if (window != null) {
             check(settings.possiblePlans(), window);
         }
+    }
+
+    private static Set<KeptShare.Table> keptTablesOf(List<Parameters> days) {
+        return days.stream()
+                .flatMap(day -> day.keys().stream())
+                .map(key -> key.rule().kept())
+                .filter(table -> !table.rows().isEmpty())
+                .collect(Collectors.toSet());
     }
 
     /**

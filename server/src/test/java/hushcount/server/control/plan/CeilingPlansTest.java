@@ -102,7 +102,7 @@ class CeilingPlansTest {
     }
 
     @Test
-    void aKeptTableIsRefusedUnderAnyCeiling() {
+    void aKeptTableIsRefusedUnderAnyCeilingUnlessADayHasItAlready() {
         Settings kept = SettingsToml.parse("""
                 [[rollups]]
                 key = ["track"]
@@ -114,6 +114,7 @@ class CeilingPlansTest {
                 kept = [{count = 5, share = 0.5, stddev = 0}]
                 """);
         assertThatThrownBy(() -> new Ceiling(20.0, null).check(kept)).hasMessageContaining("rollups.kept");
+        new Ceiling(20.0, null).check(kept, List.of(CapChooser.firstDay(kept.privacy())));
     }
 
     private static ControllerState freeze(ControllerState state, CeilingGuard guard, boolean hasCatalogue) {
