@@ -1,16 +1,16 @@
 package hushcount.server.identity;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import hushcount.privacy.KeptShare;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.adaptive.Allowance;
 import hushcount.privacy.adaptive.PossiblePlans;
 import hushcount.server.settings.Settings;
-import hushcount.privacy.KeptShare;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.Optional;
 import java.util.OptionalDouble;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,7 +74,7 @@ public record Ceiling(
         check(settings, List.of());
     }
 
-    /** @param planned of the cluster's days. A {@code kept} table that one of them has, as 6.0.0 allowed, spends nothing more. */
+    /** The same for a cluster with days of these plans. A {@code kept} table that one of them has, as 6.0.0 allowed, spends nothing more. */
     public void check(Settings settings, List<Parameters> planned) {
         check("epsilon", settings.privacy().epsilon(), epsilon);
         check("delta", settings.privacy().delta(), delta);
