@@ -53,7 +53,7 @@ final class Tables {
     private <T> T step(Function<ClusterDays, T> work) {
         return database.transact(() -> {
             database.script("SELECT FROM hushcount_export FOR UPDATE");
-            Optional<Integer> known = stored("first_minute").map(Minutes::day);
+            Optional<Integer> known = stored("first_day").map(Minutes::day);
             Optional<Integer> firstDay =
                     Stream.concat(known.stream(), Stream.ofNullable(fromDay)).min(Integer::compare);
             ClusterDays days = ClusterDays.of(source.days(firstDay.orElse(0)), layout.fields());
@@ -61,7 +61,7 @@ final class Tables {
             firstDay.or(() -> days.newest().map(ClusterDays.Day::number))
                     .filter(day -> !known.equals(Optional.of(day)))
                     .ifPresent(day -> {
-                        database.update("UPDATE hushcount_export SET first_minute = ?", Minutes.firstOf(day));
+                        database.update("UPDATE hushcount_export SET first_day = ?", Minutes.firstOf(day));
                         days.byNumber().headMap(day).clear();
                     });
             return work.apply(days);
@@ -74,7 +74,7 @@ final class Tables {
      */
     Optional<Integer> advance() {
         return step(days -> stored("last_minute")
-                .or(() -> stored("first_minute").map(first -> first - 1))
+                .or(() -> stored("first_day").map(first -> first - 1))
                 .flatMap(cursor -> advanceFrom(cursor, days)));
     }
 
@@ -231,7 +231,7 @@ final class Tables {
     }
 
     private Optional<String> gapIn(ClusterDays days) {
-        Optional<Integer> first = stored("first_minute");
+        Optional<Integer> first = stored("first_day");
         if (first.isEmpty()) {
             return Optional.of("Nothing is published yet.");
         }

@@ -32,7 +32,7 @@ CREATE TABLE hushcount_export (
     revision integer,
     cluster text,
     -- The start of the first day that the tables are meant to have.
-    first_minute timestamptz,
+    first_day timestamptz,
     latest_is_stale boolean NOT NULL DEFAULT false,
     -- Whether the events themselves carried the key's artist, label or the like on every day.
     names_from_events boolean);

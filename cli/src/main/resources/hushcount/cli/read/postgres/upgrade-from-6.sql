@@ -6,8 +6,8 @@ ALTER TYPE hushcount_parts
 ALTER TYPE hushcount_figure ADD ATTRIBUTE missing_minutes integer;
 
 ALTER TABLE hushcount_export
-    ADD revision integer, ADD cluster text, ADD first_minute timestamptz, ADD latest_is_stale boolean NOT NULL DEFAULT false,
+    ADD revision integer, ADD cluster text, ADD first_day timestamptz, ADD latest_is_stale boolean NOT NULL DEFAULT false,
     ADD names_from_events boolean;
 ALTER TABLE hushcount_periods ADD stale boolean NOT NULL DEFAULT false;
 
-UPDATE hushcount_export SET first_minute = date_trunc('day', least(last_minute, (SELECT min(first_minute) FROM hushcount_periods)), 'UTC');
+UPDATE hushcount_export SET first_day = date_trunc('day', least(last_minute, (SELECT min(first_minute) FROM hushcount_periods)), 'UTC');

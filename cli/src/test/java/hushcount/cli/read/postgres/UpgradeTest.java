@@ -48,6 +48,17 @@ class UpgradeTest extends WithTables {
                 .containsExactly("(1001,1001,1016,good,f,1,1320)");
     }
 
+    /** An upgrade can go back until it is finalized. These are the statements of 6.0.0 that a new column could spoil. */
+    @Test
+    void theOldExportCanStillWriteToIt() {
+        new Exporter(MIDNIGHT).close();
+        rows("INSERT INTO hushcount_periods VALUES ('HOURLY', '2026-03-06 01:00Z', '2026-03-06 01:59Z', now())");
+
+        assertThat(rows("SELECT kind, first_minute, p.last_minute, copied_at FROM hushcount_periods p, hushcount_export e"))
+                .hasSize(5);
+        assertThat(rows("SELECT layout FROM hushcount_export")).singleElement().asString().contains("\"version\":2");
+    }
+
     @Test
     void itBecomesWhatANewSchemaIs() {
         String definition = """
