@@ -196,8 +196,8 @@ class SumsTest {
             long count = Math.round(size * random.nextDouble() + stddev * random.nextGaussian());
             Estimate estimate = hasEstimates && !oneIn(60) ? randomEstimate(count, stddev, withholds) : null;
             sum.add(new Figure(Interval.ofRow(count, stddev), estimate));
-            boolean isDelayed = oneIn(60) && number % 2 == 0;
-            boolean isIncomplete = oneIn(60) && number % 2 == 1;
+            boolean isDelayed = oneIn(60);
+            boolean isIncomplete = oneIn(60);
             delayed |= isDelayed;
             incomplete |= isIncomplete;
             String day = "2026-03-0" + (1 + random.nextInt(7));
