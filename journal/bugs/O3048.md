@@ -16,6 +16,8 @@
 
 A twin showed once in four restores from a live store. `BackupBucket.open` failed with 404, since the cluster had replaced its controller's file after the listing.
 
-**Idea for the fix.** After such a 404, ask for the name again, as `BackupBucket.orSuccessor` does for checkpoints.
+**Fix.** The backup asks for the catalogue's name just before it fetches it, and again if it has changed by then, up to ten times. The twin in `BackupBucket.open` is not mended; it fails aloud, and a second run passes.
 
-Open.
+**Cost.** One more request.
+
+**Test.** `BackupTest`.
