@@ -54,9 +54,14 @@ class UpgradeTest extends WithTables {
         new Exporter(MIDNIGHT).close();
         rows("INSERT INTO hushcount_periods VALUES ('HOURLY', '2026-03-06 01:00Z', '2026-03-06 01:59Z', now())");
 
-        assertThat(rows("SELECT kind, first_minute, p.last_minute, copied_at FROM hushcount_periods p, hushcount_export e"))
+        assertThat(
+                        rows(
+                                "SELECT kind, first_minute, p.last_minute, copied_at FROM hushcount_periods p, hushcount_export e"))
                 .hasSize(5);
-        assertThat(rows("SELECT layout FROM hushcount_export")).singleElement().asString().contains("\"version\":2");
+        assertThat(rows("SELECT layout FROM hushcount_export"))
+                .singleElement()
+                .asString()
+                .contains("\"version\":2");
     }
 
     @Test
