@@ -223,6 +223,15 @@ class StoreCareTest {
     }
 
     @Test
+    void aCopiedPlanOfTheOpenDayGetsItsPiecesBeforeItIsCalledBackedUp() throws IOException {
+        bucket.deleteAll("counts/");
+        first.nameAnotherStore();
+        first.backUp();
+        assertThat(first.backedUpMinute()).contains(PaperCluster.FIRST_MINUTE);
+        assertThat(bucket.namesWith(StoredFile.LOGS)).hasSize(StoringCluster.SHARDS);
+    }
+
+    @Test
     void aNewStoreMustNotBeAnotherClustersFolder() {
         var other = new StoringCluster(StoringCluster.genesis("test", 1), first.nextMinute(), bucket, random);
         assertThat(other.objectionTo(bucket, List.of()).orElseThrow()).contains("backups of another cluster");

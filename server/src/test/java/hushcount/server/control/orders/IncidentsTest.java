@@ -66,6 +66,7 @@ class IncidentsTest {
                 cluster.state.with(cluster.state.schedule().retainingFrom(Minutes.day(PaperCluster.FIRST_MINUTE))));
         Incident later = new Incident(PaperCluster.FIRST_MINUTE, PaperCluster.FIRST_MINUTE, Map.of());
         add(later);
+        assertThat(cluster.state.schedule().incidents()).containsExactly(OUTAGE, later);
         cluster.commit(new Incidents(cluster.state).restore(List.of(OUTAGE), List.of()));
         assertThat(cluster.state.schedule().incidents()).containsExactly(OUTAGE, later);
     }
