@@ -22,6 +22,8 @@ import tools.jackson.databind.JsonNode;
 
 /** The option of the commands for which a token is not enough. */
 final class AuthorityKey {
+    private static final String NO_TOKEN = "none";
+
     @Option(
             names = "--key",
             paramLabel = "FILE",
@@ -77,12 +79,20 @@ final class AuthorityKey {
         if (file == null || !Files.exists(file)) {
             return Optional.empty();
         }
-        Optional<String> proof = prove(connection.apiWith("none"), file, Purpose.STAND_IN);
-        if (proof.isEmpty()) {
-            return Optional.empty();
-        }
-        Api owner = connection.apiWith(OwnersProof.AS_TOKEN + proof.get());
+        Api stranger = connection.apiWith(NO_TOKEN);
+        Api owner = connection.apiWithEach(() -> newStandIn(stranger, file));
         return isUnknown(owner) ? Optional.empty() : Optional.of(owner);
+    }
+
+    /** A proof serves one request, so that whoever sees it on its way gains nothing. */
+    private static String newStandIn(Api stranger, Path file) {
+        try {
+            return prove(stranger, file, Purpose.STAND_IN)
+                    .map(proof -> OwnersProof.AS_TOKEN + proof)
+                    .orElse(NO_TOKEN);
+        } catch (IOException e) {
+            throw new Failure("cannot sign with " + file, e);
+        }
     }
 
     /** Signs nothing unless the cluster offers a challenge. */

@@ -1,5 +1,6 @@
 package hushcount.cli.api;
 
+import java.util.function.Supplier;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import hushcount.formats.Json;
@@ -71,7 +72,7 @@ public final class Api {
 
     private final PauseWatch watch;
     private final KnownNodes nodes;
-    private final String token;
+    private final Supplier<String> token;
 
     /** An answer of any status. */
     public record Response(int status, HttpHeaders headers, String body) {
@@ -119,10 +120,10 @@ public final class Api {
     }
 
     public Api(HttpClient http, List<URI> urls, String token) {
-        this(http, new KnownNodes(urls), token);
+        this(http, new KnownNodes(urls), () -> token);
     }
 
-    Api(HttpClient http, KnownNodes nodes, String token) {
+    Api(HttpClient http, KnownNodes nodes, Supplier<String> token) {
         watch = new PauseWatch(http);
         this.nodes = nodes;
         this.token = token;
@@ -130,7 +131,7 @@ public final class Api {
 
     /** For questions to one node, which no other may answer in its place. */
     public static Api ofNode(HttpClient http, URI node, String token) {
-        return new Api(http, KnownNodes.only(node), token);
+        return new Api(http, KnownNodes.only(node), () -> token);
     }
 
     public static HttpClient httpClient(@Nullable Path authority) throws IOException {
@@ -377,7 +378,6 @@ public final class Api {
     }
 
     private HttpResponse<InputStream> exchange(String path, HttpRequest.Builder request, boolean mayRepeat) {
-        request.setHeader("Authorization", "Bearer " + token);
         List<URI> all = nodes.inTurn();
         Deque<URI> untried = new ArrayDeque<>(all);
         SequencedMap<URI, IOException> untrusted = new LinkedHashMap<>();
@@ -385,6 +385,7 @@ public final class Api {
             URI url = untried.removeFirst();
             HttpRequest.Builder addressed = request.copy()
                     .uri(NodeUrls.at(url, path))
+                    .setHeader("Authorization", "Bearer " + token.get())
                     .setHeader(OtherNodes.DIALLED, url.getHost() + ":" + url.getPort());
             nodes.runExpectedOf(url).ifPresent(run -> addressed.setHeader(OtherNodes.RUN, run));
             try {

@@ -69,6 +69,9 @@ public final class ControllerService implements AutoCloseable {
     private static final Duration IDLE_STEP = Duration.ofMillis(100);
     private static final Duration FOR_FRESH_VIEW = Duration.ofSeconds(3);
 
+    /** How long a proof stands in for a token. A node of 6.0.0 would remember it for any longer time. */
+    private static final Duration FOR_ONE_REQUEST = Duration.ofNanos(1);
+
     private interface Answering {
         Object answer(ControllerLeader leadership) throws ExecutionException, InterruptedException, TimeoutException;
     }
@@ -153,7 +156,7 @@ public final class ControllerService implements AutoCloseable {
         forgotten = new ForgottenNodes(env, peers);
         saltKeeper = new SaltKeeper(env);
         joins = new JoinDesk(peers, founding, (operator, judge) -> ask(leader -> leader.enact(operator, judge)));
-        owners = new OwnersDesk(founding.genesis().clusterId(), founding.authority(), env::nanoTime);
+        owners = new OwnersDesk(founding.genesis().clusterId(), founding.authority());
         this.worker = new Worker(env, "controller", Urgency.RELEASE, this::step);
         peers.register(PeerMethod.REPORT, this::hear);
         peers.register(PeerMethod.WATCH_VIEW, this::watch);
@@ -171,7 +174,7 @@ public final class ControllerService implements AutoCloseable {
                         .orElseThrow(() ->
                                 new Refusal(409, "The cluster knows its tokens, so no key stands in for them."))));
         peers.register(
-                PeerMethod.STAND_IN, request -> askOwnersDesk(() -> owners.standIn(Json.read(request, String.class))));
+                PeerMethod.STAND_IN, request -> askOwnersDesk(() -> owners.standsIn(Json.read(request, String.class)) ? FOR_ONE_REQUEST : Duration.ZERO));
         peers.register(PeerMethod.RESTORE_DAY, request -> restore(Json.read(request, Protocol.Restoration.class)));
         peers.register(PeerMethod.STORE_CATALOGUE, request -> store(Json.read(request, Protocol.NewCatalogue.class)));
         peers.register(PeerMethod.HALT_AS_COPIED, request -> haltAsCopied(Json.read(request, Long.class)));

@@ -44,16 +44,6 @@ final class Tokens {
     // Strangers can tie up no more threads than this.
     private final Semaphore secondLooks = new Semaphore(8);
 
-    /** The last proof that the controller let in. A change of its leader then does not break off a restore. */
-    private volatile @Nullable StandIn standIn;
-
-    private record StandIn(String proof, long endNanos) {
-        boolean admits(String other) {
-            return MessageDigest.isEqual(proof.getBytes(UTF_8), other.getBytes(UTF_8))
-                    && System.nanoTime() - endNanos < 0;
-        }
-    }
-
     Tokens(
             ClusterView views,
             Releases releases,
@@ -67,14 +57,6 @@ final class Tokens {
         this.health = health;
         this.releases = releases;
         this.controller = controller;
-        views.onChange(this::endStandInWithItsHalt);
-    }
-
-    private void endStandInWithItsHalt() {
-        View view = views.current();
-        if (view != null && !view.progress().mayLackTokens()) {
-            standIn = null;
-        }
     }
 
     /** @param aboutThisNode whether a node without a view answers the request only with its account of itself */
@@ -87,6 +69,7 @@ final class Tokens {
         Bearer bearer = (aboutThisNode ? lastKnown(secret) : Optional.<Token>empty())
                 .map(known -> new Bearer(known, null))
                 .or(() -> find(releases.view(), secret).filter(_ -> trustsView))
+                .or(() -> Optional.of(OWNER).filter(_ -> standsIn(secret)))
                 .or(() -> find(newestView(), secret))
                 .orElseThrow(() ->
                         new Refusal(401, "The token is not one of this cluster's, or it was revoked or has expired."));
@@ -114,13 +97,8 @@ final class Tokens {
         return bearer.equals(OWNER) || bearer.holdsAmong(view.topology().tokens(), this::works, names);
     }
 
-    /** @param secret a token's own, an ID token, or an {@link OwnersProof} */
+    /** @param secret a token's own, or an ID token */
     private Optional<Bearer> find(View view, String secret) {
-        if (view.progress().mayLackTokens()
-                && secret.startsWith(OwnersProof.AS_TOKEN)
-                && standsIn(secret.substring(OwnersProof.AS_TOKEN.length()))) {
-            return Optional.of(OWNER);
-        }
         List<Token> tokens = view.topology().tokens();
         return view.topology()
                 .token(secret)
@@ -134,17 +112,11 @@ final class Tokens {
                                 person.tokenAmong(tokens, this::works, names).map(token -> new Bearer(token, person))));
     }
 
-    private boolean standsIn(String proof) {
-        StandIn last = standIn;
-        if (last != null && last.admits(proof)) {
-            return true;
-        }
-        long askedAtNanos = System.nanoTime();
-        Duration left = askController(() -> controller.standIn(proof));
-        if (left.isPositive()) {
-            standIn = new StandIn(proof, askedAtNanos + left.toNanos());
-        }
-        return left.isPositive();
+    /** The controller lets an {@link OwnersProof} in once, so a request must ask only once. */
+    private boolean standsIn(String secret) {
+        return secret.startsWith(OwnersProof.AS_TOKEN)
+                && askController(() -> controller.standIn(secret.substring(OwnersProof.AS_TOKEN.length())))
+                        .isPositive();
     }
 
     /** The challenge needs no token, since it is for an operator whose token is unknown. */

@@ -113,7 +113,7 @@ public final class PeerMethod {
     public static final int FENCE = 178;
     /** To the controller's leader: answered with the challenge for the owner of the authority's key. */
     public static final int CHALLENGE = 179;
-    /** To the controller's leader: that owner's proof, answered with how long it stands in for a token. */
+    /** To the controller's leader: that owner's proof, answered with a positive length of time if it stands in for one request's token. */
     public static final int STAND_IN = 180;
     /** To the controller's leader: a closed day from a backup. */
     public static final int RESTORE_DAY = 79;

@@ -1,5 +1,6 @@
 package hushcount.server.backup.continuous;
 
+import java.util.Objects;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -208,6 +209,8 @@ class StoreCareTest {
         for (String missed : bucket.namesWith(StoredFile.ARCHIVES)) {
             next.objects.putAll(bucket.objects);
             assertThat(first.objectionTo(next, days)).isEmpty();
+            next.objects.put(missed, new byte[Objects.requireNonNull(bucket.objects.get(missed)).length]);
+            assertThat(first.objectionTo(next, days)).as("with other bytes in " + missed).isPresent();
             next.delete(missed);
             assertThat(first.objectionTo(next, days)).as(missed).isPresent();
         }
