@@ -23,7 +23,6 @@ import hushcount.server.read.release.Releases;
 import hushcount.server.read.release.Stop;
 import hushcount.server.read.release.Timeline;
 import hushcount.server.read.row.PeriodStarts;
-import hushcount.server.read.row.RatioRow;
 import hushcount.server.read.row.RowLayout.Extra;
 import hushcount.server.read.row.Table;
 import hushcount.server.view.ClusterView;
@@ -33,7 +32,6 @@ import java.io.IOException;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.EnumSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -157,8 +155,6 @@ final class ReadEndpoints {
             throw new Refusal(
                     400, "A ratio needs the fields in which its denominator differs, such as over.type=play.");
         }
-        Map<String, String> other = new LinkedHashMap<>(query.fields());
-        other.putAll(over);
         Release asked = minute != null ? at(minute, since, times) : releases.latest();
         Set<String> fields = fieldsOf(query, asked);
         Release release = named(
@@ -166,13 +162,7 @@ final class ReadEndpoints {
                 minute != null ? asked : new NewestRelease(exchange.reply(), asked, fields).since(since, times));
         Period period = periodOf(fields, times.since(since, release));
         LookUps lookUps = lookUps(exchange, List.of(new Stop(release, period)));
-        sendOne(
-                exchange,
-                RatioRow.of(
-                        release.minute(),
-                        lookUps.one(release, period, query.fields()),
-                        lookUps.one(release, period, other)),
-                format);
+        sendOne(exchange, lookUps.ratio(release, period, query.fields(), over), format);
     }
 
     private static void sendOne(Exchange exchange, Table row, RowFormat format) throws IOException {
