@@ -1,6 +1,5 @@
 package hushcount.cli.api;
 
-import java.util.function.Supplier;
 import hushcount.client.HushcountClient;
 import hushcount.server.identity.Role;
 import java.io.IOException;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;

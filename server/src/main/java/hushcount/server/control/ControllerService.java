@@ -174,7 +174,9 @@ public final class ControllerService implements AutoCloseable {
                         .orElseThrow(() ->
                                 new Refusal(409, "The cluster knows its tokens, so no key stands in for them."))));
         peers.register(
-                PeerMethod.STAND_IN, request -> askOwnersDesk(() -> owners.standsIn(Json.read(request, String.class)) ? FOR_ONE_REQUEST : Duration.ZERO));
+                PeerMethod.STAND_IN,
+                request -> askOwnersDesk(
+                        () -> owners.standsIn(Json.read(request, String.class)) ? FOR_ONE_REQUEST : Duration.ZERO));
         peers.register(PeerMethod.RESTORE_DAY, request -> restore(Json.read(request, Protocol.Restoration.class)));
         peers.register(PeerMethod.STORE_CATALOGUE, request -> store(Json.read(request, Protocol.NewCatalogue.class)));
         peers.register(PeerMethod.HALT_AS_COPIED, request -> haltAsCopied(Json.read(request, Long.class)));

@@ -6,11 +6,7 @@ import hushcount.server.tls.OwnersProof.Challenge;
 import hushcount.server.tls.OwnersProof.Purpose;
 import hushcount.server.view.Progress;
 import java.security.PublicKey;
-import java.time.Duration;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.Optional;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**

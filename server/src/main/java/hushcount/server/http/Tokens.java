@@ -1,7 +1,5 @@
 package hushcount.server.http;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import hushcount.env.Environment;
 import hushcount.server.admin.ControllerClient;
 import hushcount.server.admin.Refusal;
@@ -16,7 +14,6 @@ import hushcount.server.tls.OwnersProof;
 import hushcount.server.view.ClusterView;
 import hushcount.server.view.Progress;
 import hushcount.server.view.View;
-import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;

@@ -1,7 +1,5 @@
 package hushcount.server.backup.continuous;
 
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
 import hushcount.server.admin.Refusal;
@@ -14,7 +12,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,7 +65,8 @@ final class StoreMove {
             search = null;
             throw new Refusal(409, objection.get());
         }
-        throw new Refusal(503, "The new store.url is being checked, which reads every day that the nodes lack. Ask again.");
+        throw new Refusal(
+                503, "The new store.url is being checked, which reads every day that the nodes lack. Ask again.");
     }
 
     private boolean answers(Search done, StoreAddress next, List<Day> days) {

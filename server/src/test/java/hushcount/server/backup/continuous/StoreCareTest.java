@@ -1,6 +1,5 @@
 package hushcount.server.backup.continuous;
 
-import java.util.Objects;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -20,6 +19,7 @@ import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
@@ -210,7 +210,9 @@ class StoreCareTest {
             next.objects.putAll(bucket.objects);
             assertThat(first.objectionTo(next, days)).isEmpty();
             next.objects.put(missed, new byte[Objects.requireNonNull(bucket.objects.get(missed)).length]);
-            assertThat(first.objectionTo(next, days)).as("with other bytes in " + missed).isPresent();
+            assertThat(first.objectionTo(next, days))
+                    .as("with other bytes in " + missed)
+                    .isPresent();
             next.delete(missed);
             assertThat(first.objectionTo(next, days)).as(missed).isPresent();
         }
