@@ -49,7 +49,16 @@ class DelayMarksIT {
             String id = "t" + track;
             var events = IntStream.range(0, listeners)
                     .mapToObj(user -> Map.of(
-                            "event_id", time + id, "user", region + user, "track", id, "region", region, "time", at(time)))
+                            "event_id",
+                            time + id,
+                            "user",
+                            region + user,
+                            "track",
+                            id,
+                            "region",
+                            region,
+                            "time",
+                            at(time)))
                     .toList();
             service.api(Role.INGEST).query("/v1/events", events).require();
         }

@@ -50,7 +50,11 @@ public final class Outages {
      * @param ownMillis this node's clock, which stands in while the nodes agree on no time
      */
     public Optional<ControllerState> mark(
-            ControllerState state, NodeReports nodeReports, OptionalLong agreedMillis, long ownMillis, long steadyMillis) {
+            ControllerState state,
+            NodeReports nodeReports,
+            OptionalLong agreedMillis,
+            long ownMillis,
+            long steadyMillis) {
         Progress progress = state.progress();
         if (progress.testClockMillis() != 0) {
             // Such a clock skips hours on purpose.

@@ -1,10 +1,9 @@
 package hushcount.server.read.figure;
 
-import hushcount.privacy.estimate.BacklogShare;
-
 import hushcount.formats.Minutes;
 import hushcount.privacy.Delays;
 import hushcount.privacy.KeyCodec;
+import hushcount.privacy.estimate.BacklogShare;
 import hushcount.privacy.estimate.DelayedEvents;
 import hushcount.privacy.estimate.DelayedEvents.Arrivals;
 import hushcount.privacy.estimate.DelayedEvents.Noisy;
@@ -77,7 +76,9 @@ final class DayDelays {
         Gains gains = gainsOf(period);
         Stream.of(gains.counted, gains.movedIn, gains.movedOut)
                 .flatMap(List::stream)
-                .flatMapToInt(gain -> mayHoldABacklog(gain) ? IntStream.of(BacklogShare.edges(gain.after, gain.through)) : IntStream.of(gain.after, gain.through))
+                .flatMapToInt(gain -> mayHoldABacklog(gain)
+                        ? IntStream.of(BacklogShare.edges(gain.after, gain.through))
+                        : IntStream.of(gain.after, gain.through))
                 .filter(minute -> minute >= release.firstOfDay())
                 .forEach(minute -> minutes.set(minute - midnight));
     }
@@ -187,9 +188,10 @@ final class DayDelays {
             for (Gain gain : gains) {
                 if (usual == (gain.key < FIRST_CLASS + usualClasses)) {
                     BacklogShare.Gains ofKey = (after, through) -> gained(firstKey + gain.key, after, through);
-                    sum = sum.plus(mayHoldABacklog(gain)
-                            ? BacklogShare.of(gain.after, gain.through, gain.weight, ofKey)
-                            : ofKey.between(gain.after, gain.through).times(gain.weight));
+                    sum = sum.plus(
+                            mayHoldABacklog(gain)
+                                    ? BacklogShare.of(gain.after, gain.through, gain.weight, ofKey)
+                                    : ofKey.between(gain.after, gain.through).times(gain.weight));
                 }
             }
             return sum;

@@ -40,7 +40,12 @@ class OutagesTest {
         cluster.freeze(millisAt(minute));
         cluster.restarted = !isLed;
         cluster.report((_, _) -> List.of());
-        outages.mark(cluster.state, cluster.nodeReports, OptionalLong.of(millisAt(minute)), 0, millisAt(minute) - leaptMillis)
+        outages.mark(
+                        cluster.state,
+                        cluster.nodeReports,
+                        OptionalLong.of(millisAt(minute)),
+                        0,
+                        millisAt(minute) - leaptMillis)
                 .ifPresent(cluster::commit);
     }
 
