@@ -166,7 +166,7 @@ final class ControllerLeader {
         log.commit(Fencing.lift(state(), office.leases()).filter(_ -> hasHeardAllThatRun()));
         log.commit(Fencing.reinstate(state(), nodeReports).filter(_ -> hasHeardAllThatRun()));
         OptionalLong now = now();
-        log.commit(outages.mark(state(), nodeReports, now, env.currentTimeMillis(), steadyMillis()));
+        log.commit(outages.mark(state(), nodeReports, now, steadyMillis()));
         log.commit(expiry.observe(state(), lagMillis(now), steadyMillis()));
         sendMark();
         if (log.commit(Calendar.publish(state(), nodeReports)

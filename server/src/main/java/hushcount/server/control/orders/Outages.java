@@ -14,7 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.TreeSet;
+import java.util.LinkedHashSet;
 import java.util.stream.IntStream;
 
 /**
@@ -36,6 +36,8 @@ public final class Outages {
     /** Producers are taken to send their backlog in order, this many times as fast as it arose. A cluster is sized for such a spike. */
     private static final int CATCH_UP_SPEED = 3;
 
+    private record Outage(long sinceMillis, int lastMinute) {}
+
     /** By shard, the cluster's time when this leader last saw that it could take events. */
     private Map<Integer, Long> lastOpenMillis = Map.of();
 
@@ -44,28 +46,19 @@ public final class Outages {
 
     private long lastLookSteadyMillis;
 
-    /**
-     * Must precede every publication, so that no minute is read before it has its mark.
-     *
-     * @param ownMillis this node's clock, which stands in while the nodes agree on no time
-     */
+    /** Must precede every publication, so that no minute is read before it has its mark. */
     public Optional<ControllerState> mark(
-            ControllerState state,
-            NodeReports nodeReports,
-            OptionalLong agreedMillis,
-            long ownMillis,
-            long steadyMillis) {
+            ControllerState state, NodeReports nodeReports, OptionalLong agreedMillis, long steadyMillis) {
         Progress progress = state.progress();
-        if (progress.testClockMillis() != 0) {
-            // Such a clock skips hours on purpose.
+        // A test clock skips hours on purpose.
+        if (progress.testClockMillis() != 0 || agreedMillis.isEmpty()) {
             return Optional.empty();
         }
-        long now = agreedMillis.orElse(ownMillis);
-        boolean dayIsOpen = agreedMillis.isPresent()
-                && !progress.halted()
+        long now = agreedMillis.getAsLong();
+        boolean dayIsOpen = !progress.halted()
                 && state.schedule().day(Minutes.day(Minutes.of(now))).isPresent();
         Map<Integer, Long> open = new HashMap<>();
-        Set<Long> starts = new TreeSet<>();
+        Set<Outage> outages = new LinkedHashSet<>();
         for (LedgerShard shard : state.topology().ledgers()) {
             long lastOpen = lastOpenMillis.getOrDefault(shard.id(), lastLookMillis);
             long since = Math.max(lastOpen, Minutes.startMillis(progress.nextMinute()));
@@ -74,26 +67,25 @@ public final class Outages {
                 since = Math.max(since, now - (steadyMillis - lastLookSteadyMillis));
             }
             boolean isOpen = dayIsOpen && nodeReports.isLed(shard);
-            // A leader may seal the minutes and be gone again before it has reported.
-            if (now - since >= SHORTEST_MILLIS && (isOpen || Minutes.of(since) < progress.firstUnagreedMinute())) {
-                starts.add(since);
+            if (now - since >= SHORTEST_MILLIS) {
+                // A leader may seal some minutes and be gone again before it has reported. Those cannot wait for the next one.
+                outages.add(new Outage(since, isOpen ? Minutes.of(now) : progress.firstUnagreedMinute() - 1));
             }
-            open.put(shard.id(), isOpen ? now : agreedMillis.isPresent() ? since : lastOpen);
+            open.put(shard.id(), isOpen ? now : since);
         }
         lastOpenMillis = open;
-        if (agreedMillis.isPresent()) {
-            lastLookMillis = now;
-            lastLookSteadyMillis = steadyMillis;
-        }
+        lastLookMillis = now;
+        lastLookSteadyMillis = steadyMillis;
         ControllerState next = state;
-        for (long since : starts) {
-            next = withLateMinutes(next, since, now);
+        for (Outage outage : outages) {
+            next = withLateMinutes(next, outage, now);
         }
         return next.version() == state.version() ? Optional.empty() : Optional.of(state.with(next.schedule()));
     }
 
-    private static ControllerState withLateMinutes(ControllerState state, long sinceMillis, long nowMillis) {
-        IntSummaryStatistics late = IntStream.rangeClosed(Minutes.of(sinceMillis), Minutes.of(nowMillis))
+    private static ControllerState withLateMinutes(ControllerState state, Outage outage, long nowMillis) {
+        long sinceMillis = outage.sinceMillis;
+        IntSummaryStatistics late = IntStream.rangeClosed(Minutes.of(sinceMillis), outage.lastMinute)
                 .filter(minute -> {
                     long happened = Math.max(sinceMillis, Minutes.startMillis(minute));
                     long sent = nowMillis + RECONNECT_MILLIS + (happened - sinceMillis) / CATCH_UP_SPEED;

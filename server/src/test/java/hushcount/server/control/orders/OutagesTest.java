@@ -1,5 +1,7 @@
 package hushcount.server.control.orders;
 
+import hushcount.server.view.Publication;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.formats.Minutes;
@@ -43,9 +45,7 @@ class OutagesTest {
         outages.mark(
                         cluster.state,
                         cluster.nodeReports,
-                        OptionalLong.of(millisAt(minute)),
-                        0,
-                        millisAt(minute) - leaptMillis)
+                        OptionalLong.of(millisAt(minute)), millisAt(minute) - leaptMillis)
                 .ifPresent(cluster::commit);
     }
 
@@ -124,6 +124,17 @@ class OutagesTest {
         run(180, 185, true);
 
         assertThat(incidents()).isEmpty();
+    }
+
+    @Test
+    void aMinuteThatIsAgreedWhileItsShardIsDownIsMarkedOnceAndAlone() {
+        start(Lateness.of(Duration.ofMinutes(30)));
+        cluster.state = cluster.state.with(
+                cluster.state.progress().withAgreed(new Publication(PaperCluster.FIRST_MINUTE, List.of(0L))));
+
+        run(100, 200, false);
+
+        assertThat(incidents()).containsExactly(incident(0, 0));
     }
 
     @Test
