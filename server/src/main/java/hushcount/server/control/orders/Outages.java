@@ -10,11 +10,11 @@ import hushcount.server.view.Progress;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.IntSummaryStatistics;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.LinkedHashSet;
 import java.util.stream.IntStream;
 
 /**
@@ -68,7 +68,8 @@ public final class Outages {
             }
             boolean isOpen = dayIsOpen && nodeReports.isLed(shard);
             if (now - since >= SHORTEST_MILLIS) {
-                // A leader may seal some minutes and be gone again before it has reported. Those cannot wait for the next one.
+                // A leader may seal some minutes and be gone again before it has reported. Those cannot wait for the
+                // next one.
                 outages.add(new Outage(since, isOpen ? Minutes.of(now) : progress.firstUnagreedMinute() - 1));
             }
             open.put(shard.id(), isOpen ? now : since);

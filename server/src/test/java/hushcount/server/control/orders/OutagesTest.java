@@ -1,7 +1,5 @@
 package hushcount.server.control.orders;
 
-import hushcount.server.view.Publication;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.formats.Minutes;
@@ -11,6 +9,7 @@ import hushcount.server.settings.Lateness;
 import hushcount.server.settings.Settings;
 import hushcount.server.view.Incident;
 import hushcount.server.view.Progress;
+import hushcount.server.view.Publication;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -45,7 +44,8 @@ class OutagesTest {
         outages.mark(
                         cluster.state,
                         cluster.nodeReports,
-                        OptionalLong.of(millisAt(minute)), millisAt(minute) - leaptMillis)
+                        OptionalLong.of(millisAt(minute)),
+                        millisAt(minute) - leaptMillis)
                 .ifPresent(cluster::commit);
     }
 
