@@ -11,7 +11,7 @@ A mark from `late` verdicts would be exact, but one listener could cause it. So 
 Nothing new is stored. A new leader counts from the first unpublished minute, since a shard without a leader seals nothing.
 
 **Cost.** It marks too much if the controller changes its leader while releases have long been withheld for another reason, or if producers catch up faster. An operator can remove such an incident.
-It marks too little if they are slower, or if a shard has a leader and answers `retry` for hours. It also forgets an unsent backlog once the shards are open, so of two outages with a minute between them it judges each alone. Those are cases of [A910](A910.md).
+It marks too little if they are slower, or if a shard has a leader and answers `retry` for hours. Those are cases of [A910](A910.md).
 A clock that leaps marks nothing, and nor does a test clock. The first version did mark a leap, and so marked the script's control too. A machine that is suspended with its steady clock looks like a leap, so that outage is missed.
 
 **Tests.** `OutagesTest`.

@@ -70,6 +70,15 @@ class UnitsIT {
     }
 
     @Test
+    void listenersThatTheCapsMayHaveLeftOutGetNoVerdict() {
+        var question = Map.of("keys", List.of(Map.of("artist", "Ada")), "since", "1d", "minute", "2026-03-07");
+        Api.Response answer = service.api(Role.ANALYST).query("/v1/movers", question);
+
+        assertThat(column("moved", answer)).containsExactly("null");
+        assertThat(column("movement_high", answer)).containsExactly("null");
+    }
+
+    @Test
     void aComparisonOfListenersHasNoPlaysInIt() {
         assertThat(analyst.run("get", "artist=Ada", "--with=Bo", "--per=1d", "--day=2026-03-06", "--format=csv")
                         .ok())

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The feed is held up in the morning's watch, and its backlog comes at 08:00, after the watch's end. The evening's watch is whole. */
+/** The feed is held up in the morning's watch, and its backlog comes at 08:00, after the watch's end. The evening's watch is whole, and the night's gets its backlog after midnight. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class WatchedBacklogIT {
     private static final String WATCHED = "first_plays_since=release&minute=2026-03-06";
@@ -26,27 +26,30 @@ class WatchedBacklogIT {
     @BeforeAll
     void listen(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path work) throws IOException {
         service = new LabelService(work, BY_TRACK);
-        service.store("track,album,released\ndawn,Dawn,2026-03-06T05:00Z\ndusk,Dusk,2026-03-06T18:00Z\n");
+        service.store("track,album,released\ndawn,Dawn,2026-03-06T05:00Z\ndusk,Dusk,2026-03-06T18:00Z\nlate,Late,2026-03-06T21:50Z\n");
         service.advanceTo("06T05:10");
         service.play(1000, "dawn");
         service.advanceTo("06T08:00");
-        var backlog = IntStream.range(0, 3000)
-                .mapToObj(user -> Map.of(
-                        "event_id",
-                        "held",
-                        "user",
-                        "held" + user,
-                        "track",
-                        "dawn",
-                        "region",
-                        "US",
-                        "time",
-                        at("06T06:00")))
-                .toList();
-        service.api(Role.INGEST).query("/v1/events", backlog).require();
+        sendBacklog("dawn", "06T06:00");
         service.advanceTo("06T18:10");
         service.play(500, "dusk");
+        service.advanceTo("06T22:00");
+        service.play(200, "late");
+        service.advanceTo("07T00:05");
+        sendBacklog("late", "06T23:30");
         service.advanceTo("07T02:00");
+    }
+
+    private void sendBacklog(String track, String time) {
+        var backlog = IntStream.range(0, 3000)
+                .mapToObj(user -> Map.of("event_id", track, "user", track + user, "track", track, "region", "US", "time", at(time)))
+                .toList();
+        service.api(Role.INGEST).query("/v1/events", backlog).require();
+    }
+
+    @Test
+    void aDaysLastTotalIsMarkedByABacklogAfterMidnight() {
+        assertThat(service.read("incomplete", "counts?track=late&" + WATCHED)).containsExactly("true");
     }
 
     @AfterAll
@@ -73,7 +76,7 @@ class WatchedBacklogIT {
 
     @Test
     void anotherWatchOfTheDayHasNoMark() {
-        assertThat(service.read("track", "top?" + WATCHED)).containsExactly("dawn", "dusk");
-        assertThat(service.read("incomplete", "top?" + WATCHED)).containsExactly("true", "false");
+        assertThat(service.read("track", "top?" + WATCHED)).containsExactly("dawn", "dusk", "late");
+        assertThat(service.read("incomplete", "top?" + WATCHED)).containsExactly("true", "false", "true");
     }
 }

@@ -1,5 +1,8 @@
 package hushcount.server.control.orders;
 
+import java.util.List;
+import java.util.ArrayList;
+
 import hushcount.formats.Minutes;
 import hushcount.server.control.reports.NodeReports;
 import hushcount.server.control.state.ControllerState;
@@ -19,7 +22,8 @@ import java.util.stream.IntStream;
 
 /**
  * Adds an {@link Incident} for the minutes in which a ledger shard could take no events, if those events are late by the time that
- * their producers can send them. For example, a cluster that is down from 22:00 to 01:00 marks 22:00 to 23:59.
+ * their producers can send them. For example, a cluster that is down from 22:00 to 01:00 marks 22:00 to 23:59. The rest of a
+ * long outage is marked while the producers catch up.
  *
  * <p>Readers see incidents, so this goes by clocks, leaders and halts alone, and never by an event or a verdict.
  *
@@ -36,7 +40,15 @@ public final class Outages {
     /** Producers are taken to send their backlog in order, this many times as fast as it arose. A cluster is sized for such a spike. */
     private static final int CATCH_UP_SPEED = 3;
 
-    private record Outage(long sinceMillis, int lastMinute) {}
+    /** A shorter outage's backlog is sent within minutes. */
+    private static final long LONG_MILLIS = Duration.ofMinutes(30).toMillis();
+
+    /** An incident that goes again once its events must have been sent, unless another outage or another leader comes first. */
+    private record Backlog(Incident incident, long reopenedMillis, long sentMillis) {}
+
+    private record Outage(long sinceMillis, int lastMinute, boolean isOver) {}
+
+    private final List<Backlog> backlogs = new ArrayList<>();
 
     /** By shard, the cluster's time when this leader last saw that it could take events. */
     private Map<Integer, Long> lastOpenMillis = Map.of();
@@ -70,7 +82,7 @@ public final class Outages {
             if (now - since >= SHORTEST_MILLIS) {
                 // A leader may seal some minutes and be gone again before it has reported. Those cannot wait for the
                 // next one.
-                outages.add(new Outage(since, isOpen ? Minutes.of(now) : progress.firstUnagreedMinute() - 1));
+                outages.add(new Outage(since, isOpen ? Minutes.of(now) : progress.firstUnagreedMinute() - 1, isOpen));
             }
             open.put(shard.id(), isOpen ? now : since);
         }
@@ -79,27 +91,63 @@ public final class Outages {
         lastLookSteadyMillis = steadyMillis;
         ControllerState next = state;
         for (Outage outage : outages) {
-            next = withLateMinutes(next, outage, now);
+            backlogs.removeIf(backlog -> backlog.reopenedMillis <= outage.sinceMillis);
+            next = withBacklog(withLateMinutes(next, outage, now), outage, now);
+        }
+        if (open.values().stream().allMatch(millis -> millis == now)) {
+            next = withoutSentBacklogs(next, now);
         }
         return next.version() == state.version() ? Optional.empty() : Optional.of(state.with(next.schedule()));
     }
 
-    private static ControllerState withLateMinutes(ControllerState state, Outage outage, long nowMillis) {
+    /** A second outage can make the first one's backlog late, when its minutes are published and no leader may remember them. */
+    private ControllerState withBacklog(ControllerState state, Outage outage, long nowMillis) {
+        int first = Minutes.of(outage.sinceMillis);
+        boolean isKnown = backlogs.stream().anyMatch(backlog -> backlog.incident.firstMinute() <= first && backlog.incident.lastMinute() >= outage.lastMinute);
+        if (!outage.isOver || nowMillis - outage.sinceMillis < LONG_MILLIS || isKnown || isMarkedForGood(state, first, outage.lastMinute)) {
+            return state;
+        }
+        Incident incident = new Incident(first, outage.lastMinute, Map.of());
+        backlogs.add(new Backlog(incident, nowMillis, sentAt(nowMillis, outage, nowMillis)));
+        return new Incidents(state).note(incident);
+    }
+
+    private ControllerState withoutSentBacklogs(ControllerState state, long nowMillis) {
+        ControllerState next = state;
+        for (Backlog backlog : List.copyOf(backlogs)) {
+            if (backlog.sentMillis <= nowMillis) {
+                backlogs.remove(backlog);
+                next = new Incidents(next).remove(backlog.incident).next();
+            }
+        }
+        return next;
+    }
+
+    private static long sentAt(long happenedMillis, Outage outage, long nowMillis) {
+        return nowMillis + RECONNECT_MILLIS + (happenedMillis - outage.sinceMillis) / CATCH_UP_SPEED;
+    }
+
+    private boolean isMarkedForGood(ControllerState state, int first, int last) {
+        return state.schedule().incidents().stream()
+                .filter(known -> backlogs.stream().noneMatch(backlog -> backlog.incident.equals(known)))
+                .anyMatch(known -> known.where().isEmpty() && known.firstMinute() <= first && known.lastMinute() >= last);
+    }
+
+    private ControllerState withLateMinutes(ControllerState state, Outage outage, long nowMillis) {
         long sinceMillis = outage.sinceMillis;
         IntSummaryStatistics late = IntStream.rangeClosed(Minutes.of(sinceMillis), outage.lastMinute)
                 .filter(minute -> {
                     long happened = Math.max(sinceMillis, Minutes.startMillis(minute));
-                    long sent = nowMillis + RECONNECT_MILLIS + (happened - sinceMillis) / CATCH_UP_SPEED;
+                    long sent = sentAt(happened, outage, nowMillis);
                     return sent - happened > latenessAt(state, sent).toMillis();
                 })
                 .summaryStatistics();
-        boolean isMarked = state.schedule().incidents().stream()
-                .anyMatch(known -> known.where().isEmpty()
-                        && known.firstMinute() <= late.getMin()
-                        && known.lastMinute() >= late.getMax());
-        return late.getCount() == 0 || isMarked
-                ? state
-                : new Incidents(state).note(new Incident(late.getMin(), late.getMax(), Map.of()));
+        if (late.getCount() == 0 || isMarkedForGood(state, late.getMin(), late.getMax())) {
+            return state;
+        }
+        Incident incident = new Incident(late.getMin(), late.getMax(), Map.of());
+        backlogs.removeIf(backlog -> backlog.incident.equals(incident));
+        return new Incidents(state).note(incident);
     }
 
     private static Duration latenessAt(ControllerState state, long millis) {

@@ -109,10 +109,9 @@ public final class WatchLosses {
                 : Optional.empty();
     }
 
-    /** A total goes by its own release, so that its row stays the same in every later read. */
     private static Optional<Window> ofTotal(Stop stop, int start) {
         int minute = stop.release().minute();
-        return windowWithin(Minutes.firstOf(Minutes.day(minute)), minute, start, minute);
+        return windowWithin(Minutes.firstOf(Minutes.day(minute)), minute, start, stop.watchesAsOf());
     }
 
     private static Optional<Window> ofChange(Stop stop, int start) {

@@ -219,13 +219,14 @@ public final class Movers {
         }
         Figure before = sums.earlier.total(0);
         Figure after = sums.later.total(0);
-        boolean ofListeners = layout.counted() == Counted.LISTENERS;
-        // The estimate beside a count of listeners is of events. With estimates turned off, every figure is of the
-        // events that the
-        // caps let through.
-        if (ofListeners || !layout.figures().hasEstimates()) {
-            Movement ofCounts = Movement.ofCounts(before.count(), after.count(), correlation);
-            return new Mover(labels, ofCounts, sums.gaps, ofListeners ? false : null, watches);
+        if (layout.counted() == Counted.LISTENERS) {
+            // Nothing measures how many listeners the caps leave out. The estimate beside their count is of events.
+            sums.gaps.add(Gap.UNMEASURED_CAPS);
+            return new Mover(labels, Movement.ofCounts(before.count(), after.count(), correlation), sums.gaps, null, watches);
+        }
+        if (!layout.figures().hasEstimates()) {
+            // With estimates turned off, every figure is of the events that the caps let through.
+            return new Mover(labels, Movement.ofCounts(before.count(), after.count(), correlation), sums.gaps, null, watches);
         }
         if (before.estimate() == null || after.estimate() == null) {
             return new Mover(labels, null, sums.gaps, null, watches);

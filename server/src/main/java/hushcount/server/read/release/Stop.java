@@ -1,5 +1,8 @@
 package hushcount.server.read.release;
 
+import hushcount.formats.Minutes;
+import hushcount.privacy.Publishing;
+
 import hushcount.server.view.Incident;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -11,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Stop(Release release, @Nullable Period period) {
     /** Equal for stops at which every key reads the same. Unlike a stop, it does not hold on to a view. */
-    public record Id(List<SpanId> spans, @Nullable Coverage coverage, List<Incident> incidents) {}
+    public record Id(List<SpanId> spans, @Nullable Coverage coverage, List<Incident> incidents, int watchesAsOf) {}
 
     public record SpanId(int firstOfDay, @Nullable Integer since, int minute) {}
 
@@ -36,7 +39,18 @@ public record Stop(Release release, @Nullable Period period) {
                                 span.end().minute()))
                         .toList(),
                 coverage(),
-                release.view().schedule().incidents());
+                release.view().schedule().incidents(), watchesAsOf());
+    }
+
+    /**
+     * The last release whose delayed events tell if a watch's total lacks a backlog. That is its own, so that its row stays the same. But
+     * no later total stands for a day's last one, which therefore waits for the events that come after midnight.
+     */
+    public int watchesAsOf() {
+        int minute = release.minute();
+        boolean endsAWatchedDay = minute == Minutes.lastOf(Minutes.day(minute))
+                && release.parameters().keys().getLast().rule().publishing() == Publishing.WATCHED;
+        return endsAWatchedDay ? Math.max(minute, Period.ofLength(1, release).delaysAsOf()) : minute;
     }
 
     public List<Span> spans() {

@@ -64,7 +64,7 @@ class OutagesTest {
         start(Lateness.DAY);
 
         lookAt(180, false);
-        lookAt(181, true);
+        run(181, 245, true);
 
         assertThat(incidents()).containsExactly(incident(0, 59));
     }
@@ -79,14 +79,32 @@ class OutagesTest {
     }
 
     @Test
-    void anOutageWhoseBacklogStillCountsMarksNothing() {
+    void anOutageWhoseBacklogStillCountsIsMarkedOnlyUntilThatIsSent() {
         start(Lateness.DAY);
 
         run(0, 70, true);
         run(71, 600, false);
-        lookAt(601, true);
+        run(601, 770, true);
+        assertThat(incidents()).containsExactly(incident(70, 601));
 
+        run(771, 780, true);
         assertThat(incidents()).isEmpty();
+    }
+
+    @Test
+    void aSecondOutageKeepsTheMarkOnTheFirstOnesBacklog() {
+        for (boolean newLeader : List.of(false, true)) {
+            start(Lateness.DAY);
+            run(0, 70, true);
+            run(71, 300, false);
+            run(301, 302, true);
+            outages = newLeader ? new Outages() : outages;
+            run(303, 310, false);
+
+            run(311, 600, true);
+
+            assertThat(incidents()).contains(incident(70, 301));
+        }
     }
 
     @Test
@@ -97,11 +115,11 @@ class OutagesTest {
         run(31, 150, true);
         cluster.commit(cluster.state.with(cluster.state.progress().without(Progress.Hold.UNVOUCHED)));
 
-        lookAt(151, true);
+        run(151, 200, true);
         assertThat(incidents()).containsExactly(incident(30, 59));
 
         cluster.order(new AdminRequest.RemoveIncident(incident(30, 59)));
-        run(152, 160, true);
+        run(201, 210, true);
         assertThat(incidents()).isEmpty();
     }
 
@@ -110,7 +128,7 @@ class OutagesTest {
         start(Lateness.DAY);
         run(0, 30, true);
 
-        lookAt(180, true);
+        run(180, 240, true);
 
         assertThat(incidents()).containsExactly(incident(30, 59));
     }
