@@ -59,9 +59,9 @@ public final class BacklogShare {
         return share;
     }
 
-    /** The lower median. One piece alone may be all backlog. */
+    /** The lower median, but below the two highest, since a backlog may fill two pieces that meet. */
     private static double usualRateOf(List<Piece> pieces) {
         double[] rates = pieces.stream().mapToDouble(Piece::rate).sorted().toArray();
-        return rates.length == 1 ? 0 : Math.max(0, rates[(rates.length - 1) / 2]);
+        return rates.length <= 2 ? 0 : Math.max(0, rates[Math.min((rates.length - 1) / 2, rates.length - 3)]);
     }
 }
