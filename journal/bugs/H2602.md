@@ -13,5 +13,5 @@ The arrays are let go once their rows are cut. A node of 6.0.0 is asked and answ
 
 **Tests.** `LedgerServiceTest.eventsOfLaterMinutesWaitOnceTheirRowsFillTheirShareOfTheHeap`, `PeerCapacityTest`.
 
-**The heap's budget.** `HeapShares` now has the limits of the ports, the ledgers, the shuffle, the counters and the HTTP lanes. Those on the way of the Java client's events add up to 95% of the heap, and `HeapSharesTest` keeps them under it.
-With HTTP and the readers' caches they come to more than the heap, which that test shows as an expected failure of H95. Mending that means cutting most shares by a third or more, which needs measurements of speed.
+**The heap's budget.** `HeapShares` now has the limits of the ports, the ledgers, the shuffle, the counters, the HTTP lanes and the readers' caches. Those on the way of the Java client's events add up to 95% of the heap, and `HeapSharesTest` keeps them under it.
+With HTTP and the readers' caches they come to 167%, which that test shows as an expected failure of H95. Mending that means cutting most shares by a third or more, which needs measurements of speed.

@@ -6,7 +6,7 @@
 
 **Cause.** Intake stops when the counters' memory is full, but stalled counters take in no keys, so nothing bounds those that wait in the outboxes.
 
-**Fix, in 7.0.0.** While two copies of a counter shard are down, loading or in trouble, the ledgers may make only so many more rows as would fit if each were a new key. [H2601](H2601.md) has the mechanism. `status` says when that stops events.
+**Fix, in 7.0.0.** While two copies of a counter shard are down, loading or behind the releases, the ledgers may make only so many more rows as would fit if each were a new key. [H2601](H2601.md) has the mechanism. `status` says when that stops events.
 
 **Cost.** Rows far outnumber keys, so at a peak this stops intake within a minute or two of losing two such nodes, where it went on until the disks were full.
 

@@ -1,5 +1,6 @@
 package hushcount.server.read;
 
+import hushcount.server.store.HeapShares;
 import hushcount.env.Environment;
 import hushcount.privacy.WatchList;
 import hushcount.server.catalogue.Catalogue;
@@ -39,10 +40,11 @@ public final class Access {
         this.releases = releases;
         this.counters = counters;
         catalogues = new Catalogues(env, releases, files);
-        charts = new Charts(env, env.maxHeapBytes() / 10);
-        recentLookUps = new RecentLookUps(env.maxHeapBytes() / 32);
-        fieldValues = new LruCache<>(env.maxHeapBytes() / 256);
-        answers = new LruCache<>(env.maxHeapBytes() / 32);
+        HeapShares heap = new HeapShares(env.maxHeapBytes());
+        charts = new Charts(env, heap.cachedCharts());
+        recentLookUps = new RecentLookUps(heap.cachedLookUps());
+        fieldValues = new LruCache<>(heap.cachedFieldValues());
+        answers = new LruCache<>(heap.cachedAnswers());
     }
 
     public Catalogue catalogue(Token token) {

@@ -101,6 +101,22 @@ public record HeapShares(long heap) {
         return heap / 8;
     }
 
+    public long cachedCharts() {
+        return heap / 10;
+    }
+
+    public long cachedLookUps() {
+        return heap / 32;
+    }
+
+    public long cachedFieldValues() {
+        return heap / 256;
+    }
+
+    public long cachedAnswers() {
+        return heap / 32;
+    }
+
     /** The listed keys' exact counts at the ends of long spans, and again their published ones. */
     public long cachedSpanTotals() {
         return heap / 32;

@@ -70,7 +70,7 @@ public final class CounterRoom {
             return reports.isSilent(node) ? ofSilentNode : Long.MAX_VALUE;
         }
         boolean counts = reports.counter(node, shard)
-                .filter(copy -> copy.current() && copy.trouble() == null)
+                .filter(NodeReport.CounterCopy::current)
                 .isPresent();
         return counts && !report.get().memory().full() ? Long.MAX_VALUE : rowBytesThatFit(report.get());
     }
