@@ -67,6 +67,9 @@ class AuditBeforeErasureTest {
             switch (method.getName()) {
                 case "auditFailed" -> failures.add((FailedAudit) arguments[0]);
                 case "listenersDropped" -> erased = true;
+                case "allowanceAhead" -> {
+                    return Long.MAX_VALUE;
+                }
                 default -> {}
             }
             return null;

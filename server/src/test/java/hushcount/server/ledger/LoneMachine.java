@@ -42,7 +42,12 @@ final class LoneMachine implements VerdictContract.Shard {
 
         var surroundings = stub(
                 LedgerMachine.Surroundings.class,
-                (_, method, _) -> method.getReturnType() == boolean.class ? hasTooMuchUnwritten : null);
+                (_, method, _) -> {
+                    if (method.getName().equals("allowanceAhead")) {
+                        return Long.MAX_VALUE;
+                    }
+                    return method.getReturnType() == boolean.class ? hasTooMuchUnwritten : null;
+                });
         var leader = new LedgerMachine(new LedgerMachine.Setting(
                 Environment.SYSTEM, GENESIS, origin, 1, directory, surroundings, threads, LedgerLimits.DEFAULT));
         machine = leader;
