@@ -1,6 +1,5 @@
 package hushcount.simulation;
 
-import hushcount.server.store.HeapShares;
 import hushcount.env.Environment;
 import hushcount.formats.Json;
 import hushcount.privacy.noise.Salts;
@@ -16,6 +15,7 @@ import hushcount.server.peer.Peers;
 import hushcount.server.read.chart.Charts;
 import hushcount.server.read.release.Releases;
 import hushcount.server.store.Directories;
+import hushcount.server.store.HeapShares;
 import hushcount.server.view.HeapLender;
 import hushcount.server.view.Publication;
 import hushcount.server.view.View;

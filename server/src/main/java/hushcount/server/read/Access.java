@@ -1,6 +1,5 @@
 package hushcount.server.read;
 
-import hushcount.server.store.HeapShares;
 import hushcount.env.Environment;
 import hushcount.privacy.WatchList;
 import hushcount.server.catalogue.Catalogue;
@@ -15,6 +14,7 @@ import hushcount.server.read.edition.Editions;
 import hushcount.server.read.release.Releases;
 import hushcount.server.read.release.Room;
 import hushcount.server.read.release.Stop;
+import hushcount.server.store.HeapShares;
 import hushcount.server.store.LruCache;
 import java.util.List;
 import java.util.Map;

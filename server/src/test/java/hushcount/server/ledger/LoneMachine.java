@@ -40,14 +40,12 @@ final class LoneMachine implements VerdictContract.Shard {
     /** @param outbox gets the chunks that a follower makes of the same entries */
     LoneMachine(Path directory, Origin origin, Consumer<Chunk> outbox) {
 
-        var surroundings = stub(
-                LedgerMachine.Surroundings.class,
-                (_, method, _) -> {
-                    if (method.getName().equals("allowanceAhead")) {
-                        return Long.MAX_VALUE;
-                    }
-                    return method.getReturnType() == boolean.class ? hasTooMuchUnwritten : null;
-                });
+        var surroundings = stub(LedgerMachine.Surroundings.class, (_, method, _) -> {
+            if (method.getName().equals("allowanceAhead")) {
+                return Long.MAX_VALUE;
+            }
+            return method.getReturnType() == boolean.class ? hasTooMuchUnwritten : null;
+        });
         var leader = new LedgerMachine(new LedgerMachine.Setting(
                 Environment.SYSTEM, GENESIS, origin, 1, directory, surroundings, threads, LedgerLimits.DEFAULT));
         machine = leader;

@@ -17,7 +17,12 @@ class HeapSharesTest {
     @KnownBug(ids = "H95", shownBy = "with HTTP and the readers' caches")
     void allSharesAddUpToLessThanTheHeap() {
         long ofHttp = 2 * HEAP.largeHttpLane() + HEAP.streamsLane() + 2 * HEAP.smallHttpLane();
-        long ofCaches = HEAP.cachedReleases() + 2 * HEAP.cachedSpanTotals() + HEAP.cachedCharts() + HEAP.cachedLookUps() + HEAP.cachedFieldValues() + HEAP.cachedAnswers();
+        long ofCaches = HEAP.cachedReleases()
+                + 2 * HEAP.cachedSpanTotals()
+                + HEAP.cachedCharts()
+                + HEAP.cachedLookUps()
+                + HEAP.cachedFieldValues()
+                + HEAP.cachedAnswers();
         assertThat(ofEvents() + ofHttp + ofCaches)
                 .as("with HTTP and the readers' caches")
                 .isLessThan(HEAP.heap());
