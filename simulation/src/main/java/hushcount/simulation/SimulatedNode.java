@@ -15,6 +15,7 @@ import hushcount.server.peer.Peers;
 import hushcount.server.read.chart.Charts;
 import hushcount.server.read.release.Releases;
 import hushcount.server.store.Directories;
+import hushcount.server.store.HeapShares;
 import hushcount.server.view.HeapLender;
 import hushcount.server.view.Publication;
 import hushcount.server.view.View;
@@ -287,7 +288,7 @@ final class SimulatedNode {
                     process,
                     services,
                     new Releases(process, services.link, services.link),
-                    new Charts(process, process.maxHeapBytes() / 10));
+                    new Charts(process, new HeapShares(process.maxHeapBytes()).cachedCharts()));
             services.join(List::of);
             born.started.complete(api);
         } catch (IOException e) {
