@@ -1,0 +1,16 @@
+# A3110: with prices, albums still miss their intervals in a rollup
+
+**Found by** a model tester of [A2712](A2712.md)'s fix.
+
+**Promise.** `estimate_low` to `estimate_high` is a 95% interval for the raw count (`reference/http-api.md`).
+
+**Steps.** Add the rollup `["track"]`, and keep the default caps. On two days, let 40,000 listeners play about 45 tracks each, a tenth of them mostly whole albums. Epsilon is 20. Sum each of 50 albums worldwide.
+
+**Expected and got.** About 1 in 20 misses. On the day with prices, 26 to 39 of 50 lay above their interval, in 3 of 3 runs: 5,113 plays read 3,852 to 4,612. In two runs, 13 and 23 steady albums also `moved`. The same albums' sums in one region held.
+**Control.** With `caps.prices = false`, 1 of 50 missed.
+
+**Cause.** A minutely rollup sees only the events that the main key counted, so it loses what the prices refuse. But `SpanEstimator` asks `DearListening` with the key's own price, and a rollup's key has none.
+
+**Idea for the fix.** On a day with prices, let a minutely rollup's upper end allow for the dearest price, or for that of its track's main keys. Give `PlannedHabitsTest` a rollup.
+
+Open.
