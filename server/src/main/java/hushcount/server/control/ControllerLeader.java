@@ -46,9 +46,9 @@ import hushcount.server.control.status.ClockWatch;
 import hushcount.server.control.status.Diagnosis;
 import hushcount.server.control.status.ShrunkGroups;
 import hushcount.server.control.witness.MarkWait;
-import hushcount.server.control.witness.OutsideWitness;
 import hushcount.server.control.witness.StoreCheck;
 import hushcount.server.control.witness.StoreScouts;
+import hushcount.server.control.witness.Succession;
 import hushcount.server.counter.copy.DayOrigins;
 import hushcount.server.counter.query.CounterReader;
 import hushcount.server.peer.Peers;
@@ -87,7 +87,7 @@ final class ControllerLeader {
             CounterReader counters,
             KnownKeysDrafter drafter,
             LocalFiles files,
-            OutsideWitness store,
+            Succession.Witness store,
             MarkWait.Marker marker) {}
 
     private final Environment env;
@@ -102,6 +102,7 @@ final class ControllerLeader {
     private final CeilingGuard ceiling;
     private final WitnessedLog log;
     private final SaltGuard salts;
+    private final Succession succession;
     private final StoreCheck storeCheck;
     private final MarkWait markWait;
     private final StoreScouts scouts;
@@ -135,8 +136,9 @@ final class ControllerLeader {
                 new CataloguePlanner(env, office.files(), nodeReports),
                 state().progress().nextMinute());
         ceiling = new CeilingGuard(office.founding().genesis().ceiling());
-        storeCheck = new StoreCheck(env, office.store());
-        markWait = new MarkWait(env, office.marker());
+        succession = new Succession(office.store(), office.marker());
+        storeCheck = new StoreCheck(env, store -> succession.newestMinute(store, state().view()));
+        markWait = new MarkWait(env, succession::mark);
         scouts = new StoreScouts(env, office.peers());
         salts = new SaltGuard(
                 env,
@@ -170,7 +172,7 @@ final class ControllerLeader {
         log.commit(expiry.observe(state(), lagMillis(now), steadyMillis()));
         sendMark();
         if (log.commit(Calendar.publish(state(), nodeReports)
-                .filter(_ -> markWait.waitsBecause(state().view()).isEmpty())
+                .filter(_ -> markWait.waitsBecause(state().view()).isEmpty() && !isReplaced())
                 .map(next -> expiry.review(state(), next)))) {
             punctuality.noteOnTime(steadyMillis());
             lastReleaseLagSeconds = Math.max(
@@ -352,12 +354,15 @@ final class ControllerLeader {
 
     /** Present while a release waits for the object store, with the reason. */
     Optional<String> waitsForStore() {
-        return storeCheck.waitsBecause().or(() -> markWait.waitsBecause(state().view()));
+        return storeCheck
+                .waitsBecause()
+                .or(() -> markWait.waitsBecause(state().view()))
+                .or(() -> Optional.of(Succession.ReplacedException.REASON).filter(_ -> isReplaced()));
     }
 
     /** Whether the store has told this leader that the cluster has a successor, and the cluster has not halted for that. */
     boolean isReplaced() {
-        return markWait.isReplaced(state().view());
+        return !state().progress().halted() && succession.hasReplaced(state().view());
     }
 
     void goOnWithoutStore() {

@@ -28,8 +28,7 @@ import hushcount.server.control.salt.SaltKeeper;
 import hushcount.server.control.state.ControllerCopies;
 import hushcount.server.control.state.ControllerMachine;
 import hushcount.server.control.state.ControllerState;
-import hushcount.server.control.witness.MarkWait;
-import hushcount.server.control.witness.OutsideWitness;
+import hushcount.server.control.witness.Succession;
 import hushcount.server.counter.query.CounterReader;
 import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
@@ -94,7 +93,7 @@ public final class ControllerService implements AutoCloseable {
     private final CounterReader counters;
     private final KnownKeysDrafter drafter;
     private final LocalFiles files;
-    private final OutsideWitness store;
+    private final Succession.Witness store;
     private volatile StoreNews storeNews = StoreNews.NONE;
     private volatile Preparation beforeJoining = _ -> {};
     private final ControllerMachine machine = new ControllerMachine(this::eraseExpiredSecrets);
@@ -131,7 +130,7 @@ public final class ControllerService implements AutoCloseable {
             CounterReader counters,
             KnownKeysDrafter drafter,
             LocalFiles files,
-            OutsideWitness store) {
+            Succession.Witness store) {
         this.store = store;
         this.env = env;
         warnings.noteWorking(env.nanoTime());
@@ -338,7 +337,7 @@ public final class ControllerService implements AutoCloseable {
                 throw new Refusal(409, "No release waits for the object store.");
             }
             if (skips && leader.isReplaced()) {
-                throw new Refusal(409, "The store does answer: " + MarkWait.ReplacedException.REASON + ".");
+                throw new Refusal(409, "The store does answer: " + Succession.ReplacedException.REASON + ".");
             }
             if (order.request() instanceof AdminRequest.AbandonDay) {
                 leader.requireKnownPunctuality();

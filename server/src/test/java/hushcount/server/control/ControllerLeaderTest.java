@@ -23,7 +23,7 @@ import hushcount.server.control.state.ControllerMachine;
 import hushcount.server.control.state.ControllerState;
 import hushcount.server.control.state.ViewPatch;
 import hushcount.server.control.witness.Generations;
-import hushcount.server.control.witness.MarkWait;
+import hushcount.server.control.witness.Succession;
 import hushcount.server.control.witness.Witness;
 import hushcount.server.identity.Genesis;
 import hushcount.server.identity.NodeDirectory;
@@ -31,11 +31,13 @@ import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
 import hushcount.server.settings.Settings;
 import hushcount.server.settings.SettingsToml;
+import hushcount.server.settings.StoreAddress;
 import hushcount.server.store.Directories;
 import hushcount.server.view.Level;
 import hushcount.server.view.Placement;
 import hushcount.server.view.Progress;
 import hushcount.server.view.Roster;
+import hushcount.server.view.StoreWriter;
 import hushcount.server.view.TestClock;
 import hushcount.server.view.View;
 import java.io.IOException;
@@ -86,6 +88,7 @@ class ControllerLeaderTest implements Peers {
     private CompletableFuture<Integer> storesMark = CompletableFuture.completedFuture(0);
     private final List<CompletableFuture<OptionalInt>> unansweredMarks = new ArrayList<>();
     private boolean storeIsSilent;
+    private boolean hasSuccessor;
     private final Set<String> withStore = new HashSet<>();
     private ViewBoard board = new ViewBoard();
     private ControllerLeader leadership;
@@ -373,7 +376,7 @@ class ControllerLeaderTest implements Peers {
         addStore();
         storeIsSilent = true;
         closeMinute();
-        assertThat(unansweredMarks.getLast().completeExceptionally(new MarkWait.ReplacedException()))
+        assertThat(unansweredMarks.getLast().completeExceptionally(new Succession.ReplacedException()))
                 .isTrue();
         closeMinute();
         assertThat(posted().published()).isNull();
@@ -408,6 +411,35 @@ class ControllerLeaderTest implements Peers {
             report();
         }
         assertThat(replica.successors).containsOnly("n3");
+    }
+
+    @Test
+    void aClusterThatReturnsTakesItsSuccessorsReleasesForNoRollback() throws Exception {
+        addStore();
+        closeMinute();
+        storesMark = CompletableFuture.completedFuture(FIRST_MINUTE + Minutes.PER_DAY);
+        hasSuccessor = true;
+        storeIsSilent = true;
+        restart();
+        closeMinute();
+        assertThat(posted().isHaltedOnlyBy(Progress.Hold.REPLACED)).isTrue();
+
+        hasSuccessor = false;
+        order(new AdminRequest.TakeOverStore(1));
+        closeMinute();
+        assertThat(posted().rolledBack()).as("once it has the folder back").isTrue();
+    }
+
+    private final class StagedStore implements Succession.Witness {
+        @Override
+        public CompletableFuture<Integer> newestMinute(StoreAddress store) {
+            return storesMark;
+        }
+
+        @Override
+        public CompletableFuture<Boolean> hasSuccessor(StoreAddress store, StoreWriter writer) {
+            return CompletableFuture.completedFuture(hasSuccessor);
+        }
     }
 
     private CompletableFuture<OptionalInt> mark(View view) {
@@ -552,7 +584,7 @@ class ControllerLeaderTest implements Peers {
                         null,
                         null,
                         _ -> Optional.empty(),
-                        _ -> storesMark,
+                        new StagedStore(),
                         this::mark),
                 roster,
                 new NodeReports());

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import hushcount.server.admin.DayBackups;
 import hushcount.server.bucket.Bucket;
-import hushcount.server.control.witness.MarkWait;
+import hushcount.server.control.witness.Succession;
 import hushcount.server.view.StoreWriter;
 import hushcount.server.view.View;
 import java.io.IOException;
@@ -36,7 +36,7 @@ final class FolderClaim {
         TakenException(int generation, boolean wasOwn) {
             super(
                     wasOwn
-                            ? MarkWait.ReplacedException.REASON
+                            ? Succession.ReplacedException.REASON
                             : "its folder belongs to an earlier or another run of this cluster, so nothing is backed up. Unless this is a rehearsal, "
                                     + "run `hushcount admin take-over-store`");
             this.generation = generation;
@@ -85,6 +85,14 @@ final class FolderClaim {
     /** Claims nothing. */
     static boolean isHeldBy(View view, Bucket bucket) throws IOException {
         return isOwn(newestClaim(bucket), view);
+    }
+
+    /** One that has been ordered to take the folder back has none. */
+    static boolean hasSuccessor(StoreWriter writer, Bucket bucket) throws IOException {
+        List<StoreWriter> claims = claimsIn(bucket);
+        return claims.stream().anyMatch(claim -> claim.id().equals(writer.id()))
+                && !claims.getFirst().id().equals(writer.id())
+                && claims.getFirst().generation() >= writer.generation();
     }
 
     /** Writes nothing. */

@@ -3,6 +3,7 @@ package hushcount.server.backup.continuous;
 import hushcount.server.backup.continuous.FolderClaim.Standing;
 import hushcount.server.bucket.Bucket;
 import hushcount.server.control.witness.MarkWait;
+import hushcount.server.control.witness.Succession;
 import hushcount.server.settings.StoreAddress;
 import hushcount.server.view.Publication;
 import hushcount.server.view.StoreWriter;
@@ -42,8 +43,9 @@ final class ReleaseMarker implements MarkWait.Marker {
     public CompletableFuture<OptionalInt> mark(View view) {
         Tenure tenure = new Tenure(addressOf(view), view.schedule().writer());
         boolean isClaimed = tenure.equals(knownToBeClaimed);
-        CompletableFuture<Standing> standing = inBackground(() -> claim.tryToHold(view, bucketOf(view)));
-        return inBackground(() -> {
+        CompletableFuture<Standing> standing =
+                StoreRequest.sendOn(threads, () -> claim.tryToHold(view, bucketOf(view)));
+        return StoreRequest.sendOn(threads, () -> {
             if (!isClaimed && standing.join() == Standing.WRITER) {
                 knownToBeClaimed = tenure;
             }
@@ -53,7 +55,7 @@ final class ReleaseMarker implements MarkWait.Marker {
                 case WRITER -> other.isPresent() ? minuteOf(other) : leaveMark(view);
                 // The live cluster's marks run ahead of a rehearsal, and say nothing about it.
                 case REHEARSAL -> minuteOf(other.filter(mark -> ReleaseMarks.isByWriterOf(view, mark)));
-                case REPLACED -> throw new MarkWait.ReplacedException();
+                case REPLACED -> throw new Succession.ReplacedException();
             };
         });
     }
@@ -78,21 +80,5 @@ final class ReleaseMarker implements MarkWait.Marker {
 
     private Bucket bucketOf(View view) {
         return buckets.open(addressOf(view));
-    }
-
-    private interface Request<T> {
-        T send() throws IOException;
-    }
-
-    private <T> CompletableFuture<T> inBackground(Request<T> request) {
-        CompletableFuture<T> answer = new CompletableFuture<>();
-        threads.execute(() -> {
-            try {
-                answer.complete(request.send());
-            } catch (IOException | RuntimeException e) {
-                answer.completeExceptionally(e);
-            }
-        });
-        return answer;
     }
 }

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import hushcount.env.Environment;
 import hushcount.server.bucket.Bucket;
-import hushcount.server.control.witness.OutsideWitness;
+import hushcount.server.control.witness.Succession;
 import hushcount.server.identity.Genesis;
 import hushcount.server.identity.Token;
 import hushcount.server.settings.StoreAddress;
@@ -26,7 +26,7 @@ import java.util.regex.Pattern;
  * can halt the cluster, so nobody who merely writes to the bucket may be able to make one. Its content says which writer agreed on which counts,
  * and is empty before 6.0.0.
  */
-public final class ReleaseMarks implements OutsideWitness {
+public final class ReleaseMarks implements Succession.Witness {
     static final String FOLDER = "witness/";
     private static final Pattern NAME = Pattern.compile(FOLDER + "(\\d{1,9})\\..*");
 
@@ -44,15 +44,12 @@ public final class ReleaseMarks implements OutsideWitness {
 
     @Override
     public CompletableFuture<Integer> newestMinute(StoreAddress store) {
-        CompletableFuture<Integer> answer = new CompletableFuture<>();
-        env.spawn(() -> {
-            try {
-                answer.complete(newestIn(buckets.open(store)));
-            } catch (IOException | RuntimeException e) {
-                answer.completeExceptionally(e);
-            }
-        });
-        return answer;
+        return StoreRequest.sendOn(env::spawn, () -> newestIn(buckets.open(store)));
+    }
+
+    @Override
+    public CompletableFuture<Boolean> hasSuccessor(StoreAddress store, StoreWriter writer) {
+        return StoreRequest.sendOn(env::spawn, () -> FolderClaim.hasSuccessor(writer, buckets.open(store)));
     }
 
     int newestIn(Bucket bucket) throws IOException {

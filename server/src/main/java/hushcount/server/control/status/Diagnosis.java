@@ -201,7 +201,7 @@ public record Diagnosis(ControllerState state, NodeReports nodeReports) {
         return withheld(
                 "This cluster has been replaced: another run of it has taken the store's folder over. Both would publish the same minutes, under two budgets.",
                 List.of(),
-                "Stop these nodes, and send producers and readers to the successor. Only if that takeover was a mistake, stop the other cluster and run `hushcount admin take-over-store` here.");
+                "Stop these nodes, and send producers and readers to the successor. Only if the successor is stopped for good, as after a mistaken takeover or when these disks were put back in its place, run `hushcount admin take-over-store` here.");
     }
 
     public Withheld withheldForStore(String failure) {

@@ -13,7 +13,7 @@ import hushcount.server.control.release.Calendar;
 import hushcount.server.control.reports.NodeReports;
 import hushcount.server.control.state.ControllerState;
 import hushcount.server.control.state.ControllerState.AuditEntry;
-import hushcount.server.control.witness.MarkWait;
+import hushcount.server.control.witness.Succession;
 import hushcount.server.identity.Genesis;
 import hushcount.server.settings.StoreAddress;
 import hushcount.server.settings.StoreSettings;
@@ -134,8 +134,15 @@ class OneBudgetTest {
     void aReplacedClusterIsToldSoAndAnotherClustersFolderTakesNoRelease() throws IOException {
         Run first = new Run(genesis);
         first.publish();
-        successor();
-        assertThatThrownBy(first::mark).hasCauseInstanceOf(MarkWait.ReplacedException.class);
+        assertThat(first.hasSuccessor()).isFalse();
+        assertThat(new Run(genesis).hasSuccessor()).as("of a rehearsal").isFalse();
+        assertThat(successor().hasSuccessor()).isFalse();
+        assertThat(first.hasSuccessor()).isTrue();
+        assertThatThrownBy(first::mark).hasCauseInstanceOf(Succession.ReplacedException.class);
+        first.order(new AdminRequest.TakeOverStore(1));
+        assertThat(first.hasSuccessor())
+                .as("once it is ordered to take the folder back")
+                .isFalse();
         assertThatThrownBy(new Run(StoringCluster.genesis("test", 1))::mark).hasMessageContaining("another cluster");
     }
 
@@ -180,6 +187,11 @@ class OneBudgetTest {
 
         MemoryBucket folder() {
             return folderAt(Objects.requireNonNull(state.schedule().store()).address());
+        }
+
+        boolean hasSuccessor() throws IOException {
+            return FolderClaim.hasSuccessor(
+                    Objects.requireNonNull(state.schedule().writer()), folder());
         }
 
         void takeOver() throws IOException {
