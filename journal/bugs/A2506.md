@@ -9,6 +9,6 @@
 **Fix.** The former folder gets the marks of later releases too, until it has one of a minute that began after the move (`FormerStores`). An ordinary mark needs no new format, halts 6.0.0 as well, and does no harm to a cluster that moves back. The same is done when the store is taken out.
 The former stores are read from the audit log, in place of each node's memory, so a restart during that store's outage forgets none.
 
-**What is left.** The release does not wait for that mark, since the former store may be gone. It is tried for 30 days.
+**What is left.** The release does not wait for that mark, since the former store may be gone. It is tried for 30 days. A former folder that is emptied on the day of the move may get the cluster's claim and mark again.
 
 **Test.** `OneBudgetTest.disksThatArePutBackToBeforeAMovePublishNoMinuteTwice`, which is seeded.

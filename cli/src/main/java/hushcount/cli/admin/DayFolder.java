@@ -1,5 +1,6 @@
 package hushcount.cli.admin;
 
+import java.util.zip.CheckedOutputStream;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import hushcount.cli.api.Failure;
 import hushcount.cli.setup.PrivateFiles;
@@ -118,10 +119,14 @@ record DayFolder(LocalDate day, Path path) {
                     + unsound.stream().map(DayFolder::nameOf).collect(Collectors.joining(", "))
                     + ". Take them from another copy, or remove the day's folder.");
         }
-        Backup.write(file, out -> rebuild(manifest.get(), file, out));
-        if (!manifest.get().vouchesFor(file)) {
-            throw new Failure("the cluster no longer has it, and " + file + " does not match its manifest.");
-        }
+        // A manifest can be damaged too, so the file stays until its replacement has proved right.
+        Backup.write(file, out -> {
+            var checked = new CheckedOutputStream(out, new CRC32C());
+            rebuild(manifest.get(), file, checked);
+            if (checked.getChecksum().getValue() != Objects.requireNonNull(manifest.get().files().get(nameOf(file))).crc32c()) {
+                throw new Failure("the cluster no longer has it, and " + file + " matches neither its manifest nor its parity.");
+            }
+        });
         System.err.println(file + " was damaged or missing, and is rebuilt.");
         return true;
     }

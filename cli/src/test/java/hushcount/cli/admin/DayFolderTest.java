@@ -43,6 +43,14 @@ class DayFolderTest {
             assertThat(path.resolve(name)).hasBinaryContent(sound);
         }
 
+        byte[] plan = Files.readAllBytes(folder.plan());
+        Map<String, Checksum> wrong = new TreeMap<>(checksums);
+        wrong.compute(DayFolder.nameOf(folder.plan()), (_, right) -> new Checksum(right.bytes() - 1, right.crc32c()));
+        folder.write(new Manifest(Manifest.VERSION, "releases", null, wrong));
+        assertThatThrownBy(folder::mendFromParity).hasMessageContaining("its manifest");
+        assertThat(folder.plan()).as("beside a damaged manifest").hasBinaryContent(plan);
+        folder.write(new Manifest(Manifest.VERSION, "releases", null, checksums));
+
         Files.delete(folder.shard(0));
         Files.delete(folder.shard(1));
         assertThatThrownBy(folder::mendFromParity).hasMessageContaining("2026-03-06.0, 2026-03-06.1");

@@ -360,6 +360,7 @@ class WithholdingIT {
         Files.move(Directories.list(former).getFirst(), present);
         goOnFrom(whole);
         drill.awaitWithheld(ROLLED_BACK);
+        assertThat(drill.readStatus(START)).isEqualTo(503);
         drill.await(
                 "the abandonment", () -> drill.run("admin", "abandon-day").out().contains("is abandoned"));
         drill.assertUnchanged();

@@ -111,9 +111,12 @@ final class FormerStores {
         return false;
     }
 
-    /** A store may have failed before it had the claim. But a rehearsal must claim none that it knows only from a restored audit log. */
+    /**
+     * A store may have failed before it had the claim. But a rehearsal must claim none that it knows only from a restored audit log, and
+     * after a day an empty folder is one that the operator has cleared.
+     */
     private boolean holds(Departure departure, Bucket former, View view) throws IOException {
-        return departure.minute() >= view.topology().origin().firstMinute()
+        return departure.minute() >= Math.max(view.topology().origin().firstMinute(), view.progress().nextMinute() - Minutes.PER_DAY)
                 ? claim.tryToHold(view, former) == FolderClaim.Standing.WRITER
                 : FolderClaim.isHeldBy(view, former);
     }
