@@ -1,5 +1,6 @@
 package hushcount.server.http;
 
+import hushcount.server.view.Progress;
 import static hushcount.server.http.StagedController.FIRST;
 import static hushcount.server.http.StagedController.LATEST;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -111,6 +112,15 @@ class ReadTest extends WithStagedNode {
             assertThat(node.get(path).status()).as(path).isEqualTo(503);
         }
         node.controller.lostThrough = 0;
+        node.controller.holds = List.of(Progress.Hold.RESTORED);
+        node.controller.announce();
+        assertThat(node.get("/v1/top?minute=2026-03-06T05:00:00Z").status())
+                .as("in a halt that leaves the tokens in no doubt")
+                .isEqualTo(200);
+        for (String path : List.of("/v1/top?minute=2026-03-06T05:01:00Z", "/v1/series?day=2026-03-07&" + HIT)) {
+            assertThat(node.get(path).status()).as(path).isEqualTo(503);
+        }
+        node.controller.holds = List.of();
         node.controller.firstRetainedDay = 0;
         node.controller.published = FIRST - 1;
         node.controller.announce();

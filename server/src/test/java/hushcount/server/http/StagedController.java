@@ -1,5 +1,6 @@
 package hushcount.server.http;
 
+import hushcount.server.view.Salting;
 import hushcount.formats.Json;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Calibration;
@@ -66,6 +67,7 @@ final class StagedController extends StagedViews implements ControllerClient {
     volatile Lateness lateness = Lateness.of(Duration.ofHours(1));
     volatile List<Incident> incidents = List.of();
     volatile int lostThrough;
+    volatile List<Progress.Hold> holds = List.of();
     volatile boolean onTestClock = true;
     volatile boolean reachable = true;
     /** Whether the node has had a view since its start. */
@@ -137,7 +139,7 @@ final class StagedController extends StagedViews implements ControllerClient {
                         published + 1,
                         0,
                         onTestClock ? Minutes.startMillis(published + 1) : 0,
-                        lostThrough)));
+                        lostThrough, holds, null, Salting.NONE)));
         return current();
     }
 

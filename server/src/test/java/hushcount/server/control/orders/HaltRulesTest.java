@@ -98,6 +98,15 @@ class HaltRulesTest {
     }
 
     @Test
+    void whileTheStoreIsAwaitedNobodyIsSentForTheKey() {
+        awaitsStore = true;
+        var order = new AdminRequest.CreateToken(Token.of("second", Role.OPERATOR, "new"));
+        assertThatThrownBy(() -> rules().decide("root", order))
+                .hasMessageContaining("Bring the store back")
+                .hasMessageNotContaining("ca.key");
+    }
+
+    @Test
     void aRecoveryMayChangeTheStoreAndLowerTheBudget() {
         cluster.commit(cluster.state.with(cluster.state.progress().with(Progress.Hold.COPIED)));
         Settings amended = withStore(Settings.DEFAULT, 1).withEpsilonOfAtMost(1);
