@@ -1,6 +1,5 @@
 package hushcount.cli.admin;
 
-import java.util.zip.CheckedOutputStream;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import hushcount.cli.api.Failure;
 import hushcount.cli.setup.PrivateFiles;
@@ -17,6 +16,7 @@ import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
+import java.util.zip.CheckedOutputStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 
@@ -123,8 +123,11 @@ record DayFolder(LocalDate day, Path path) {
         Backup.write(file, out -> {
             var checked = new CheckedOutputStream(out, new CRC32C());
             rebuild(manifest.get(), file, checked);
-            if (checked.getChecksum().getValue() != Objects.requireNonNull(manifest.get().files().get(nameOf(file))).crc32c()) {
-                throw new Failure("the cluster no longer has it, and " + file + " matches neither its manifest nor its parity.");
+            if (checked.getChecksum().getValue()
+                    != Objects.requireNonNull(manifest.get().files().get(nameOf(file)))
+                            .crc32c()) {
+                throw new Failure(
+                        "the cluster no longer has it, and " + file + " matches neither its manifest nor its parity.");
             }
         });
         System.err.println(file + " was damaged or missing, and is rebuilt.");

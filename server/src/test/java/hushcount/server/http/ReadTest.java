@@ -1,6 +1,5 @@
 package hushcount.server.http;
 
-import hushcount.server.view.Progress;
 import static hushcount.server.http.StagedController.FIRST;
 import static hushcount.server.http.StagedController.LATEST;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,6 +9,7 @@ import hushcount.formats.Json;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Lookups;
 import hushcount.privacy.Parameters;
+import hushcount.server.view.Progress;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.util.List;
 import java.util.concurrent.TimeUnit;

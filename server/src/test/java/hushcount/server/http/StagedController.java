@@ -1,6 +1,5 @@
 package hushcount.server.http;
 
-import hushcount.server.view.Salting;
 import hushcount.formats.Json;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Calibration;
@@ -26,6 +25,7 @@ import hushcount.server.view.Placement;
 import hushcount.server.view.Progress;
 import hushcount.server.view.Publication;
 import hushcount.server.view.Roster;
+import hushcount.server.view.Salting;
 import hushcount.server.view.Schedule;
 import hushcount.server.view.StagedViews;
 import hushcount.server.view.StoredCatalogue;
@@ -139,7 +139,10 @@ final class StagedController extends StagedViews implements ControllerClient {
                         published + 1,
                         0,
                         onTestClock ? Minutes.startMillis(published + 1) : 0,
-                        lostThrough, holds, null, Salting.NONE)));
+                        lostThrough,
+                        holds,
+                        null,
+                        Salting.NONE)));
         return current();
     }
 

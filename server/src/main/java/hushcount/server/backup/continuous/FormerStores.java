@@ -116,7 +116,10 @@ final class FormerStores {
      * after a day an empty folder is one that the operator has cleared.
      */
     private boolean holds(Departure departure, Bucket former, View view) throws IOException {
-        return departure.minute() >= Math.max(view.topology().origin().firstMinute(), view.progress().nextMinute() - Minutes.PER_DAY)
+        return departure.minute()
+                        >= Math.max(
+                                view.topology().origin().firstMinute(),
+                                view.progress().nextMinute() - Minutes.PER_DAY)
                 ? claim.tryToHold(view, former) == FolderClaim.Standing.WRITER
                 : FolderClaim.isHeldBy(view, former);
     }

@@ -56,9 +56,10 @@ public record HaltRules(Administration admin, boolean awaitsStore) {
             case TAKEN_IN_PART -> asAmendment(Auditing.decide(admin, request));
             case TAKEN_FROM_THE_OWNER -> {
                 if (!admin.isOwner(operator)) {
-                    throw refusal(admin.state().progress().mayLackTokens()
-                            ? "Only admin/ca.key can create a token just now."
-                            : "It creates no token just now.");
+                    throw refusal(
+                            admin.state().progress().mayLackTokens()
+                                    ? "Only admin/ca.key can create a token just now."
+                                    : "It creates no token just now.");
                 }
                 yield Auditing.decide(admin, request);
             }
@@ -108,6 +109,9 @@ public record HaltRules(Administration admin, boolean awaitsStore) {
     private Refusal refusal(String what) {
         return admin.state().progress().mayLackTokens()
                 ? new Refusal(409, Progress.OLD_STATE_REASON + " " + what + " Run 'hushcount admin recover'.")
-                : new Refusal(503, "The object store has yet to show that no disk was put back. " + what + " Bring the store back, or see 'hushcount admin recover'.");
+                : new Refusal(
+                        503,
+                        "The object store has yet to show that no disk was put back. " + what
+                                + " Bring the store back, or see 'hushcount admin recover'.");
     }
 }
