@@ -25,7 +25,8 @@
 I had expected the take-back to suffice, since 5.0.0 passes the tester's script. It does not: even a price of 2 spoils half of the intervals where a tenth of the listeners keep to albums. So 5.0.0 had this bug too, and no bound on prices alone mends it.
 The last row was measured with prices up to 2.8; with prices up to 2, the test holds every day under a tenth.
 
-On `playlists` (10 million listeners, seed 1, second day, one run each), prices up to 2.8 gave a useful share of 24.8% (74.5% right), and prices up to 2 gave 25.0% (75.9%). 6.0.0 had 26.3% (75.9%). So the higher price bought nothing.
+On `playlists` (10 million listeners, seed 1, second day, one run each), prices up to 2.8 gave a useful share of 25.0% (75.9% right), and prices up to 2 gave 24.8% (74.5%). 6.0.0 had 26.3% (75.9%).
+I chose 2: with 2.8, only 53 to 171 of the second audience's 860 keys read within 10%, against 260 to 282.
 
 ## The fix
 
@@ -33,7 +34,15 @@ On `playlists` (10 million listeners, seed 1, second day, one run each), prices 
 - Points fall by at most half a day again ([O2101](O2101.md)).
 - Version 7 of the estimator raises a priced key's upper end (`DearListening`). It reads from the published activity how many fewer events would count if each cost that price and the listeners asked for three times as much. It acts on days that are planned after `finalize`.
 
-**Cost.** About 1.3 points of useful share on `playlists`; [the results](../../docs/results.md#accuracy) have the other shapes. Days of under 68 points have no prices.
+**Cost.** These are useful shares in % on second days of 10 million listeners, with the right share in brackets, one run each. They include the cost of [O2101](O2101.md), which `casual` and `light` pay on that day only. Days of under 68 points have no prices.
+
+| Day | 6.0.0 | Now |
+|---|---|---|
+| `playlists`, seed 2 | 26.1 (78) | 24.7 (75) |
+| `casual`, seed 2 | 22.3 (76) | 20.9 (74) |
+| `fans`, seed 3 | 23.7 (77) | 22.3 (75) |
+| `hits`, seed 2 | 41.8 (79) | 40.7 (78) |
+| `light`, seed 2 | 25.4 (79) | 22.6 (73) |
 
 **Left.** The *value* of such a key is still low, by a tenth or more for two thirds of the second audience's keys, against a tenth of them without prices. A count of refusals by key would mend that, and narrow the intervals again.
 
