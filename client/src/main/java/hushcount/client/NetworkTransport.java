@@ -70,9 +70,7 @@ final class NetworkTransport implements Transport, AutoCloseable {
                     return null;
                 });
         try {
-            RouteTable route = adoptRunOf(first.get());
-            follow(route);
-            return route;
+            return beginWith(first.get());
         } catch (ExecutionException e) {
             throw new IOException(
                     tries.stream()
@@ -81,6 +79,12 @@ final class NetworkTransport implements Transport, AutoCloseable {
                             .collect(Collectors.joining("; ")),
                     e.getCause());
         }
+    }
+
+    private synchronized RouteTable beginWith(HttpRoutes.Served first) {
+        greeting = new Greeting(greeting.token(), first.run());
+        follow(first.route());
+        return first.route();
     }
 
     @Override

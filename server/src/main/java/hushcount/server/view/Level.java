@@ -54,6 +54,9 @@ public record Level(int current, int ordered) {
         if (admitsRelease5()) {
             return RULES_OF_RELEASE_5;
         }
-        return admitsRelease6() ? RULES_OF_RELEASE_6 : RuleVersions.NEWEST;
+        if (admitsRelease6()) {
+            return RULES_OF_RELEASE_6;
+        }
+        return RuleVersions.NEWEST;
     }
 }

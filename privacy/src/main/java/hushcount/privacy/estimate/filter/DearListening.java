@@ -19,12 +19,20 @@ final class DearListening {
 
     private static final double MOST_TIMES = 3;
 
+    /** A price of 2, the highest that a day of this estimator has. */
+    private static final int DEAREST_STEP = 4;
+
     private DearListening() {}
+
+    /** A rollup is offered only what the main key has counted, and any of its keys may be made of the dearest main keys. */
+    static int stepBehind(int keyIndex, Caps caps, int ownStep) {
+        return keyIndex > 0 && caps.meanPrice() > 1 ? DEAREST_STEP : ownStep;
+    }
 
     /** For each event of the key's estimate in a period. */
     static double mostLost(Demand demand, Caps caps, int priceStep, int since, int minute) {
         double dearer = Prices.priceOf(priceStep) / caps.meanPrice();
-        if (dearer <= 1 || !demand.isKnown(minute)) {
+        if (dearer <= 1 || demand.listeners(minute).isEmpty()) {
             return 0;
         }
         // Points run out as the day goes on, so an evening's hour loses more than the day does.

@@ -5,6 +5,7 @@ import static hushcount.privacy.estimate.Belief.square;
 import static hushcount.privacy.estimate.filter.Anchors.MIDNIGHT;
 
 import hushcount.privacy.Calibration;
+import hushcount.privacy.Caps;
 import hushcount.privacy.Prices;
 import hushcount.privacy.Tallies;
 import hushcount.privacy.TallyRule;
@@ -236,8 +237,9 @@ final class SpanEstimator implements Estimator {
                             repeats.mostRefusedForPoints(minute),
                             piece -> repeats.explainMost(cuts[piece], cuts[piece + 1]))
                     : 0;
-            lostToPrice = calibration.versions().allowsForPrices()
-                    ? DearListening.mostLost(demand, calibration.parameters().caps(), priceStep, since, minute)
+            Caps caps = calibration.parameters().caps();
+            lostToPrice = calibration.versions().allowsForPrices() && minute != MIDNIGHT
+                    ? DearListening.mostLost(demand, caps, DearListening.stepBehind(keyIndex, caps, priceStep), since, minute)
                     : 0;
             filter = since == MIDNIGHT && Anchors.through(minute) != MIDNIGHT
                     ? new NoiseFilter(cuts, profile, noise, keyVariance)
