@@ -283,6 +283,7 @@ test("counts days from the time of release too", async () => {
 });
 
 test("asks which track is meant when two have the title", async () => {
+  await cluster.call("operator", "catalogue/remove", {});
   await cluster.call("operator", "catalogue", [
     { track: "a2", title: "Attic", artist: "Ada" },
     { track: "b1", title: "Attic", artist: "Bo" },
@@ -300,6 +301,7 @@ test("counts since release from its time, and not from midnight", async () => {
 });
 
 test("keeps two albums of one name apart", async () => {
+  await cluster.call("operator", "catalogue/remove", {});
   await cluster.call("operator", "catalogue", [
     { track: "a1", artist: "Ada", album: "Hits", album_id: "x", label: "Harbour" },
     { track: "a1", artist: "Ada", album: "Low; Tide", album_id: "z", label: "Harbour" },
