@@ -72,10 +72,8 @@ public final class CapPlanner {
                     LOG.warn("The activity of {} cannot be read, so its caps stay", Minutes.formatDay(day.number()));
                 }
             }
-            // Producers are often connected days after the cluster is made, while its caps are still a guess.
-            boolean whole = ranInMorning(day)
-                    && (capsOf(day).largestRise() == 1
-                            || measured().filter(MeasuredDay::beganEarly).isPresent());
+            // Producers are often connected days after the cluster is made.
+            boolean whole = ranInMorning(day) && measured().filter(MeasuredDay::beganEarly).isPresent();
             yesterday = new Yesterday(capsOf(day), day.plan().calibration().rises(), activity, whole);
         }
         patience.noteUnplanned(Calendar.firstUnfrozenDay(state), nowMillis);

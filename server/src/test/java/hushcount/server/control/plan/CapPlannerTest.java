@@ -140,6 +140,17 @@ class CapPlannerTest {
     }
 
     @Test
+    void otherPointsStayAfterSuchADayToo() {
+        publish(Activity.MINUTE + 1);
+        levelsReached = 1;
+        timesAsManyAsInMorning = 1000;
+
+        assertThat(afterSeconds(0)).isEmpty();
+
+        assertThat(answeredWith(100_000).caps()).isEqualTo(UNCHANGED);
+    }
+
+    @Test
     void nearMidnightWithheldReleasesHoldUpThePlanForSecondsOnly() {
         nowMillis = HURRIED_MILLIS;
         assertThat(afterSeconds(0)).isEmpty();
