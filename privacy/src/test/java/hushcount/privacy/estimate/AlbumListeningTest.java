@@ -64,10 +64,14 @@ class AlbumListeningTest {
         List<Reading> sixth = new DayOfAlbums(priced.withVersions(new RuleVersions(3, 6)), 1).totals(MINUTES - 1);
         List<Reading> now = new DayOfAlbums(priced, 1).totals(MINUTES - 1);
 
-        assertThat(now).zipSatisfy(sixth, (one, before) -> assertThat(one.estimate().value())
-                .isEqualTo(before.estimate().value()));
+        assertThat(now)
+                .zipSatisfy(
+                        sixth,
+                        (one, before) -> assertThat(one.estimate().value())
+                                .isEqualTo(before.estimate().value()));
         Estimate largest = sixth.get(DayOfAlbums.RELEASES).estimate();
-        assertThat(now.get(DayOfAlbums.RELEASES).estimate().high()).isGreaterThan(largest.high() + largest.value() / 20);
+        assertThat(now.get(DayOfAlbums.RELEASES).estimate().high())
+                .isGreaterThan(largest.high() + largest.value() / 20);
     }
 
     @Test

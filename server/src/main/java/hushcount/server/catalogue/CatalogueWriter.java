@@ -90,7 +90,8 @@ public final class CatalogueWriter implements CatalogueInput.Sink, Closeable {
     /** Takes over from the replaced catalogue what reads of the days that were counted with these editions need. */
     public void finish(Catalogue replaced, Set<String> countedWith) throws IOException {
         boolean continues = !field.isEmpty() && replaced.field().equals(field);
-        if (!continues && replaced.places() > 0
+        if (!continues
+                && replaced.places() > 0
                 && countedWith.stream()
                         .anyMatch(edition -> replaced.edition(edition).isPresent())) {
             throw new Refusal(

@@ -239,7 +239,8 @@ final class SpanEstimator implements Estimator {
                     : 0;
             Caps caps = calibration.parameters().caps();
             lostToPrice = calibration.versions().allowsForPrices() && minute != MIDNIGHT
-                    ? DearListening.mostLost(demand, caps, DearListening.stepBehind(keyIndex, caps, priceStep), since, minute)
+                    ? DearListening.mostLost(
+                            demand, caps, DearListening.stepBehind(keyIndex, caps, priceStep), since, minute)
                     : 0;
             filter = since == MIDNIGHT && Anchors.through(minute) != MIDNIGHT
                     ? new NoiseFilter(cuts, profile, noise, keyVariance)

@@ -73,7 +73,8 @@ public final class CapPlanner {
                 }
             }
             // Producers are often connected days after the cluster is made.
-            boolean whole = ranInMorning(day) && measured().filter(MeasuredDay::beganEarly).isPresent();
+            boolean whole = ranInMorning(day)
+                    && measured().filter(MeasuredDay::beganEarly).isPresent();
             yesterday = new Yesterday(capsOf(day), day.plan().calibration().rises(), activity, whole);
         }
         patience.noteUnplanned(Calendar.firstUnfrozenDay(state), nowMillis);
