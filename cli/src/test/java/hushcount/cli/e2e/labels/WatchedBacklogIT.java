@@ -26,7 +26,8 @@ class WatchedBacklogIT {
     @BeforeAll
     void listen(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path work) throws IOException {
         service = new LabelService(work, BY_TRACK);
-        service.store("track,album,released\ndawn,Dawn,2026-03-06T05:00Z\ndusk,Dusk,2026-03-06T18:00Z\nlate,Late,2026-03-06T21:50Z\n");
+        service.store(
+                "track,album,released\ndawn,Dawn,2026-03-06T05:00Z\ndusk,Dusk,2026-03-06T18:00Z\nlate,Late,2026-03-06T21:50Z\n");
         service.advanceTo("06T05:10");
         service.play(1000, "dawn");
         service.advanceTo("06T08:00");
@@ -42,7 +43,8 @@ class WatchedBacklogIT {
 
     private void sendBacklog(String track, String time) {
         var backlog = IntStream.range(0, 3000)
-                .mapToObj(user -> Map.of("event_id", track, "user", track + user, "track", track, "region", "US", "time", at(time)))
+                .mapToObj(user -> Map.of(
+                        "event_id", track, "user", track + user, "track", track, "region", "US", "time", at(time)))
                 .toList();
         service.api(Role.INGEST).query("/v1/events", backlog).require();
     }

@@ -1,8 +1,5 @@
 package hushcount.server.control.orders;
 
-import java.util.List;
-import java.util.ArrayList;
-
 import hushcount.formats.Minutes;
 import hushcount.server.control.reports.NodeReports;
 import hushcount.server.control.state.ControllerState;
@@ -11,9 +8,11 @@ import hushcount.server.view.Incident;
 import hushcount.server.view.LedgerShard;
 import hushcount.server.view.Progress;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IntSummaryStatistics;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -103,8 +102,13 @@ public final class Outages {
     /** A second outage can make the first one's backlog late, when its minutes are published and no leader may remember them. */
     private ControllerState withBacklog(ControllerState state, Outage outage, long nowMillis) {
         int first = Minutes.of(outage.sinceMillis);
-        boolean isKnown = backlogs.stream().anyMatch(backlog -> backlog.incident.firstMinute() <= first && backlog.incident.lastMinute() >= outage.lastMinute);
-        if (!outage.isOver || nowMillis - outage.sinceMillis < LONG_MILLIS || isKnown || isMarkedForGood(state, first, outage.lastMinute)) {
+        boolean isKnown = backlogs.stream()
+                .anyMatch(backlog ->
+                        backlog.incident.firstMinute() <= first && backlog.incident.lastMinute() >= outage.lastMinute);
+        if (!outage.isOver
+                || nowMillis - outage.sinceMillis < LONG_MILLIS
+                || isKnown
+                || isMarkedForGood(state, first, outage.lastMinute)) {
             return state;
         }
         Incident incident = new Incident(first, outage.lastMinute, Map.of());
@@ -130,7 +134,8 @@ public final class Outages {
     private boolean isMarkedForGood(ControllerState state, int first, int last) {
         return state.schedule().incidents().stream()
                 .filter(known -> backlogs.stream().noneMatch(backlog -> backlog.incident.equals(known)))
-                .anyMatch(known -> known.where().isEmpty() && known.firstMinute() <= first && known.lastMinute() >= last);
+                .anyMatch(
+                        known -> known.where().isEmpty() && known.firstMinute() <= first && known.lastMinute() >= last);
     }
 
     private ControllerState withLateMinutes(ControllerState state, Outage outage, long nowMillis) {

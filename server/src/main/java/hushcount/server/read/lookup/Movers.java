@@ -222,11 +222,13 @@ public final class Movers {
         if (layout.counted() == Counted.LISTENERS) {
             // Nothing measures how many listeners the caps leave out. The estimate beside their count is of events.
             sums.gaps.add(Gap.UNMEASURED_CAPS);
-            return new Mover(labels, Movement.ofCounts(before.count(), after.count(), correlation), sums.gaps, null, watches);
+            return new Mover(
+                    labels, Movement.ofCounts(before.count(), after.count(), correlation), sums.gaps, null, watches);
         }
         if (!layout.figures().hasEstimates()) {
             // With estimates turned off, every figure is of the events that the caps let through.
-            return new Mover(labels, Movement.ofCounts(before.count(), after.count(), correlation), sums.gaps, null, watches);
+            return new Mover(
+                    labels, Movement.ofCounts(before.count(), after.count(), correlation), sums.gaps, null, watches);
         }
         if (before.estimate() == null || after.estimate() == null) {
             return new Mover(labels, null, sums.gaps, null, watches);

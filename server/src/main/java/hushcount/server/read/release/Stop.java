@@ -2,7 +2,6 @@ package hushcount.server.read.release;
 
 import hushcount.formats.Minutes;
 import hushcount.privacy.Publishing;
-
 import hushcount.server.view.Incident;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +38,8 @@ public record Stop(Release release, @Nullable Period period) {
                                 span.end().minute()))
                         .toList(),
                 coverage(),
-                release.view().schedule().incidents(), watchesAsOf());
+                release.view().schedule().incidents(),
+                watchesAsOf());
     }
 
     /**
