@@ -123,6 +123,7 @@ class LedgerServiceTest {
             ledgers.setRowAllowance(new RowAllowance(0));
             Event refused = new Event(2, 2, T0, "y");
             assertThat(ledgers.offer("a", 1, refused)).isInstanceOf(Ingest.Busy.class);
+            assertThat(ledgers.on("a").backlogs()).anyMatch(line -> line.contains("full or away"));
             ledgers.setClock(NOON + 1);
             assertThat(Fixtures.sums(minuteAfter(ledgers.on("a"), START).slices()))
                     .isEqualTo(Map.of("x/US", 1L));
@@ -136,7 +137,7 @@ class LedgerServiceTest {
                         .mapToObj(id -> new Event(id, id, T0, "x".repeat(100) + id))
                         .toArray(Event[]::new);
                 var _ = ledgers.offerAsAsked("a", 1, newKeys);
-                return ledgers.on("a").backlogs().stream().anyMatch(line -> line.contains("counters that are away"));
+                return ledgers.on("a").backlogs().stream().anyMatch(line -> line.contains("full or away"));
             });
             assertThat(ledgers.offer("a", 1, refused)).isInstanceOf(Ingest.Busy.class);
 
