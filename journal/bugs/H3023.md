@@ -16,6 +16,6 @@
 
 **Cause.** `PauseWatch` probes a node only until the answer's headers come. After that there is only `StallGuard`, with `Api.ANSWER_TIMEOUT`. `Api.brokeOff` does not pass over the node, and only `ReleaseWalk.follow` asks again.
 
-**Idea for the fix.** Probe during a silent body too, as the Python client does. Pass over a node whose answer broke off, and begin a file's download again at another.
+**Fix.** `StallGuard` probes the node while the body of a GET is silent, as `PauseWatch` does before the headers. A node whose answer broke off goes to the end of the list. Exports to files, Kafka and PostgreSQL then start the release again, until each node has had its turn. What has gone to standard output cannot be taken back, so that export still fails, but after seconds.
 
-Open.
+**Test.** `PausedNodeTest.aDownloadStartsAgainAtAnotherNodeIfItsOwnIsPausedHalfway`.

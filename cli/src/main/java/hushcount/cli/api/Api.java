@@ -198,7 +198,7 @@ public final class Api {
         return response.headers();
     }
 
-    private static void copy(HttpResponse<InputStream> response, OutputStream out) throws IOException {
+    private void copy(HttpResponse<InputStream> response, OutputStream out) throws IOException {
         try (InputStream _ = response.body()) {
             byte[] buffer = new byte[COPY_BYTES];
             for (int length = fill(buffer, response); length > 0; length = fill(buffer, response)) {
@@ -232,7 +232,7 @@ public final class Api {
         return response;
     }
 
-    private static int fill(byte[] buffer, HttpResponse<InputStream> response) {
+    private int fill(byte[] buffer, HttpResponse<InputStream> response) {
         try {
             return bodyOf(response).readNBytes(buffer, 0, buffer.length);
         } catch (IOException e) {
@@ -240,12 +240,39 @@ public final class Api {
         }
     }
 
-    private static InputStream bodyOf(HttpResponse<InputStream> response) {
-        return new StallGuard(response.body(), ANSWER_TIMEOUT);
+    private InputStream bodyOf(HttpResponse<InputStream> response) {
+        // The node may have carried out a change, so its answer to one is waited for.
+        boolean isRead = response.request().method().equals("GET");
+        return new StallGuard(
+                response.body(),
+                ANSWER_TIMEOUT,
+                () -> isRead && watch.isPaused(response.uri(), nodes.otherThan(response.uri())));
     }
 
-    private static Failure brokeOff(HttpResponse<?> response, IOException cause) {
-        return Failure.outage("the answer from " + response.uri().getAuthority() + " broke off", cause);
+    /** Work that can start again after any failure. */
+    public interface Repeatable {
+        void run() throws IOException;
+    }
+
+    /** Starts the work again whenever an answer breaks off, until each node has had its turn. */
+    public void despiteBreaks(Repeatable work) throws IOException {
+        for (int tries = 1; ; tries++) {
+            try {
+                work.run();
+                return;
+            } catch (Failure e) {
+                if (!e.isBrokenAnswer() || tries >= nodes.inTurn().size()) {
+                    throw e;
+                }
+                System.err.println("Will ask another node: " + e.getMessage());
+            }
+        }
+    }
+
+    private Failure brokeOff(HttpResponse<?> response, IOException cause) {
+        List<URI> others = nodes.otherThan(response.uri());
+        nodes.inTurn().stream().filter(node -> !others.contains(node)).forEach(nodes::passOver);
+        return Failure.brokenAnswer("the answer from " + response.uri().getAuthority() + " broke off", cause);
     }
 
     /** A proxy answers 502 or 504 while its node is away. */
@@ -445,7 +472,7 @@ public final class Api {
                 : Failure.outage("cannot connect to " + absent + ", and " + distrust, null);
     }
 
-    private static Response whole(HttpResponse<InputStream> response) {
+    private Response whole(HttpResponse<InputStream> response) {
         try (InputStream body = bodyOf(response)) {
             return new Response(response.statusCode(), response.headers(), new String(body.readAllBytes(), UTF_8));
         } catch (IOException e) {

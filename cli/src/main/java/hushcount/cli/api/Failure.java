@@ -17,6 +17,7 @@ public final class Failure extends RuntimeException {
     private enum Kind {
         FINAL,
         OUTAGE,
+        BROKEN_ANSWER,
         MISUSE
     }
 
@@ -48,6 +49,11 @@ public final class Failure extends RuntimeException {
         return new Failure(cause == null ? message : message + ": " + describe(cause), cause, Kind.OUTAGE);
     }
 
+    /** An outage in the middle of an answer. */
+    static Failure brokenAnswer(String message, Throwable cause) {
+        return new Failure(message + ": " + describe(cause), cause, Kind.BROKEN_ANSWER);
+    }
+
     /** Something that waits. */
     public interface Wait<T> {
         T get() throws InterruptedException;
@@ -64,7 +70,11 @@ public final class Failure extends RuntimeException {
 
     /** Whether asking again later may succeed. */
     public boolean mayPass() {
-        return kind == Kind.OUTAGE;
+        return kind == Kind.OUTAGE || isBrokenAnswer();
+    }
+
+    boolean isBrokenAnswer() {
+        return kind == Kind.BROKEN_ANSWER;
     }
 
     Failure ofType(String problemType) {

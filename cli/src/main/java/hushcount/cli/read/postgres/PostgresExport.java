@@ -46,7 +46,7 @@ public record PostgresExport(Api api, String url, @Nullable String key, List<Str
                 if (follow) {
                     follow(tables);
                 } else {
-                    copyAll(tables);
+                    api.despiteBreaks(() -> copyAll(tables));
                 }
                 return;
             } catch (Database.Trouble e) {
