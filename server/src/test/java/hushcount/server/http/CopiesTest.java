@@ -3,6 +3,7 @@ package hushcount.server.http;
 import static hushcount.server.http.StagedController.minute;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.fixtures.KnownBug;
 import hushcount.formats.Minutes;
 import hushcount.server.identity.Grant;
 import hushcount.server.identity.Role;
@@ -113,6 +114,16 @@ class CopiesTest extends WithStagedNode {
         record(List.of(Map.of("track", "theirs", "region", "US"), Map.of("track", "hers", "region", "DE")));
 
         assertThat(conditionsFor("germany", "")).containsExactly("{'region':'DE','track':'hers'}");
+    }
+
+    @Test
+    @KnownBug(ids = "A3077", shownBy = "an incident of every key")
+    void anEmbargoedTracksIncidentMarksNoOtherTrackOfARegionsCopy() throws Exception {
+        node.controller.tokens.add(Token.of("germany", Role.ANALYST, "germany")
+                .granted(new Grant(Map.of("region", List.of("DE")), null, null)));
+        record(List.of(Map.of("track", "ahead")));
+
+        assertThat(conditionsFor("germany", "")).as("an incident of every key").doesNotContain("{}");
     }
 
     /** A copy applies the incidents itself, so they must mark just what the cluster marks for the same token. */

@@ -126,6 +126,11 @@ record Layout(List<String> fields, String item, Map<String, List<String>> scope)
         return scope.keySet().stream().anyMatch(Catalogue.DETAILS::contains);
     }
 
+    /** Whether the catalogue can change which keys the cluster shows to the exporter's token. */
+    boolean mayHideKeys() {
+        return isScopedByCatalogue() || hasNames();
+    }
+
     /** What a schema stores, to tell whether it is this export's. */
     String identity() {
         Map<String, SortedSet<String>> sorted = new TreeMap<>();
@@ -181,6 +186,7 @@ record Layout(List<String> fields, String item, Map<String, List<String>> scope)
                         ? "(SELECT hushcount_lacks_values(current_user))"
                         : Boolean.toString(!others.isEmpty());
             case "event_fields" -> eventFields();
+            case "rows_may_follow_catalogue" -> Boolean.toString(mayHideKeys());
             case "label_views" -> goesByCatalogue() ? ", label_daily" : "";
             case "touches" ->
                 fields.stream()

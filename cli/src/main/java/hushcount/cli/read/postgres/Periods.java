@@ -2,6 +2,7 @@ package hushcount.cli.read.postgres;
 
 import hushcount.cli.read.postgres.Period.Kind;
 import hushcount.formats.Minutes;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -67,8 +68,9 @@ record Periods(Database database, Layout layout, Source source, Optional<LabelDa
                 .findFirst()
                 .or(() -> copies.stream()
                         .filter(copy -> copy.isDueAt(cursor) && wanted.contains(copy.period))
-                        .map(Copy::period)
-                        .findFirst());
+                        // The day's copy tells whether its hours have changed, so none of them may be newer than that.
+                        .max(Comparator.comparing(copy -> copy.stale && copy.period.kind() == Kind.DAILY))
+                        .map(Copy::period));
         next.ifPresent(period -> copy(period, copies, now));
         return !surplus.isEmpty() || next.isPresent();
     }
@@ -94,7 +96,7 @@ record Periods(Database database, Layout layout, Source source, Optional<LabelDa
         new FigureRows(database, layout).add(period.kind().table, period, source.listed(period));
         database.update("""
                 INSERT INTO hushcount_periods VALUES (?, ?, ?, ?) ON CONFLICT (kind, first_minute)
-                DO UPDATE SET last_minute = excluded.last_minute, copied_at = excluded.copied_at, stale = false""", period.kind(), period.first(), period.last(), now);
+                DO UPDATE SET last_minute = excluded.last_minute, copied_at = excluded.copied_at, stale = false, unchecked = true""", period.kind(), period.first(), period.last(), now);
         // A key that any hour has listed is among the day's, so the hours can have changed only if the day has.
         if (isStaleDay && !digestOf(period).equals(before)) {
             database.update(
@@ -112,12 +114,18 @@ record Periods(Database database, Layout layout, Source source, Optional<LabelDa
                 SELECT sum(hashtextextended(ROW({{key}}, count)::text, 0)) FROM daily_rows WHERE first_minute = ?"""), day.first());
     }
 
-    /** Has each day copied again, and the hours of days that have not ended. */
+    /** Has each day copied again. Its hours wait for what that shows, if they were surely copied under the same catalogue as the day. */
     void markStale() {
         database.script("""
                 UPDATE hushcount_periods p SET stale = true
-                WHERE NOT stale AND (kind = 'DAILY' OR NOT EXISTS (
-                    SELECT FROM hushcount_periods WHERE kind = 'DAILY' AND first_minute = date_trunc('day', p.first_minute, 'UTC')));
+                WHERE NOT stale AND (kind = 'DAILY' OR unchecked OR NOT EXISTS (
+                    SELECT FROM hushcount_periods
+                    WHERE kind = 'DAILY' AND first_minute = date_trunc('day', p.first_minute, 'UTC') AND NOT unchecked));
                 UPDATE hushcount_export SET latest_is_stale = true""");
+    }
+
+    /** After each look at the catalogue. */
+    void markChecked() {
+        database.update("UPDATE hushcount_periods SET unchecked = false WHERE unchecked");
     }
 }

@@ -74,7 +74,6 @@ record SameCluster(Database database, Layout layout, Source source) {
                 published.put(key, count.asLong(Long.MIN_VALUE));
             }
         });
-        boolean mayHideKeys = layout.isScopedByCatalogue() || layout.hasNames();
-        return mayHideKeys ? counts.entrySet().containsAll(published.entrySet()) : counts.equals(published);
+        return layout.mayHideKeys() ? counts.entrySet().containsAll(published.entrySet()) : counts.equals(published);
     }
 }

@@ -136,11 +136,17 @@ final class Tables {
         if (new CatalogueCopy(database, layout, source).refresh()) {
             labelDays.ifPresent(LabelDays::reopen);
             // The cluster shows a token the rows that the present catalogue allows, on earlier days too.
-            if (layout.isScopedByCatalogue()
-                    || (layout.hasNames() && !days.account().seesAhead())) {
+            boolean sawAndSeesAhead = days.account().seesAhead()
+                    && database.text("SELECT 1 FROM hushcount_export WHERE sees_ahead")
+                            .isPresent();
+            if (layout.isScopedByCatalogue() || (layout.hasNames() && !sawAndSeesAhead)) {
                 periods.markStale();
             }
+            database.update(
+                    "UPDATE hushcount_export SET sees_ahead = ?::boolean",
+                    days.account().seesAhead());
         }
+        periods.markChecked();
         labelDays.ifPresent(all -> all.name(labels));
         days.byNumber().values().stream()
                 .flatMap(day -> Stream.ofNullable(day.key()))

@@ -35,13 +35,17 @@ CREATE TABLE hushcount_export (
     first_day timestamptz,
     latest_is_stale boolean NOT NULL DEFAULT false,
     -- Whether the events themselves carried the key's artist, label or the like on every day.
-    names_from_events boolean);
+    names_from_events boolean,
+    -- Whether the token that copied the catalogue did.
+    sees_ahead boolean);
 
 -- The hours and days that have been copied. `copied_at` was the cluster's latest release then, and dates their marks of delays.
 CREATE TABLE hushcount_periods (
     kind text, first_minute timestamptz, last_minute timestamptz NOT NULL, copied_at timestamptz NOT NULL,
     -- The token may see other keys of it than it did then.
     stale boolean NOT NULL DEFAULT false,
+    -- It was copied after the last look at the catalogue, so perhaps under a newer one.
+    unchecked boolean NOT NULL DEFAULT true,
     PRIMARY KEY (kind, first_minute));
 
 -- Who may read. A row without a label gives every key, and a role's rows add up.

@@ -9,12 +9,14 @@ import hushcount.formats.Json;
 import hushcount.formats.Minutes;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** What has been copied can still change in the cluster. */
@@ -252,5 +254,66 @@ class FollowingTest extends WithTables {
                     .as(view)
                     .isEqualTo(rows("SELECT count(*) FROM " + view + " WHERE track = 't1' AND region = 'US'"));
         }
+    }
+
+    /** The export learns of a change only at its next look at the catalogue, and may have copied any period under it by then. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void everyHourGetsAnAcquiredTrackWheneverItCame(long seed) {
+        Random random = new Random(seed);
+        source.isScoped = true;
+        source.records = List.of(FIRST);
+        try (Exporter exporter = new Exporter(OF_HARBOUR, MIDNIGHT - 180, new ArrayList<>())) {
+            source.beforeEachRow = () -> {
+                if (random.nextInt(12) == 0) {
+                    source.records = random.nextBoolean() ? List.of(FIRST, SECOND) : List.of(FIRST);
+                }
+            };
+            for (int hour = 0; hour < 5; hour++) {
+                exporter.finishAt(MIDNIGHT + 60 * hour);
+            }
+            source.beforeEachRow = () -> {};
+            source.records = List.of(FIRST);
+            exporter.finish();
+
+            // The day's marks of delays are due, and the step that renews them does not look at the catalogue.
+            exporter.walkTo(MIDNIGHT + 900);
+            source.records = List.of(FIRST, SECOND);
+            for (int steps = 15 + random.nextInt(5); steps > 0; steps--) {
+                exporter.tables.tidy();
+            }
+            exporter.finish();
+        }
+        assertThat(rows("SELECT count(*) FROM hourly WHERE track = 't2'")).containsExactly("18");
+    }
+
+    @Test
+    void aDayThatWasCopiedUnderANewerCatalogueThanItsHoursHasThemCopiedAgain() {
+        source.isScoped = true;
+        source.records = List.of(FIRST);
+        try (Exporter exporter = new Exporter(OF_HARBOUR, MIDNIGHT - 180, new ArrayList<>())) {
+            exporter.finishAt(MIDNIGHT - 1);
+            rows("DELETE FROM hushcount_periods WHERE kind = 'DAILY'");
+            source.records = List.of(FIRST, SECOND);
+            exporter.tables.tidy();
+            exporter.finish();
+        }
+        assertThat(rows("SELECT count(*) FROM hourly WHERE track = 't2'")).containsExactly("3");
+    }
+
+    @Test
+    void aTokenThatSeesAheadBringsTheNamesThatTheOneBeforeCouldNotSee() {
+        source.fields = List.of("artist");
+        source.listed = List.of(List.of("Ada"));
+        source.seesAhead = false;
+        try (Exporter exporter =
+                new Exporter(new Layout(source.fields, "track", Map.of()), MIDNIGHT - 60, new ArrayList<>())) {
+            exporter.finishAt(MIDNIGHT);
+            source.seesAhead = true;
+            source.listed = List.of(List.of("Ada"), List.of("Newcomer"));
+            exporter.finish();
+        }
+        assertThat(rows("SELECT artist FROM hourly INTERSECT SELECT artist FROM daily"))
+                .hasSize(2);
     }
 }

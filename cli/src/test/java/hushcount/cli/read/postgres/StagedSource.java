@@ -41,6 +41,7 @@ final class StagedSource implements Source {
     List<String> fields = List.of("track", "region");
     int minutesPerRelease = 1;
     boolean fromCatalogue;
+    boolean seesAhead = true;
 
     /** Whether it lists only the tracks that have a record, as for a label's token. */
     boolean isScoped;
@@ -69,7 +70,7 @@ final class StagedSource implements Source {
     public PublishedDays days(int firstDay) {
         return new PublishedDays(
                 cluster,
-                true,
+                seesAhead,
                 firstRetainedDay > Minutes.day(first) ? Minutes.formatDay(firstRetainedDay - 1) : null,
                 dayInDoubt == null ? null : Minutes.formatDay(dayInDoubt),
                 IntStream.rangeClosed(Math.max(firstDay, Minutes.day(first)), Minutes.day(latest))
@@ -139,7 +140,7 @@ final class StagedSource implements Source {
 
     @Override
     public Lines catalogue(String version) {
-        String present = Integer.toString(records.hashCode());
+        String present = records.hashCode() + "." + seesAhead;
         List<JsonNode> lines = new ArrayList<>();
         lines.add(Json.MAPPER
                 .createObjectNode()
