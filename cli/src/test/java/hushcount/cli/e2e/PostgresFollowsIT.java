@@ -20,11 +20,12 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
-import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -202,7 +203,7 @@ class PostgresFollowsIT {
                     playsAt(Instant.parse(day + "T10:00:00Z")).stream()
                             .map(Json.MAPPER::writeValueAsString)
                             .toList());
-            operator.run("admin", "import", file, "--from", day, "--to", day).ok();
+            operator.run("admin", "import", file, "--from", day, "--to", day, "--dir", cluster.directory()).ok();
         }
     }
 
@@ -219,10 +220,19 @@ class PostgresFollowsIT {
         }
         Directories.deleteTree(original);
         node().start();
-        Eventually.await(
+        String answer = Eventually.obtain(
                 "the abandonment",
                 Cli.PATIENCE,
-                () -> operator.run("admin", "abandon-day").process().exitValue() == 0);
+                () -> Optional.of(operator.run("admin", "abandon-day"))
+                        .filter(order -> order.process().exitValue() == 0)
+                        .map(Cli.Run::out));
+        // Late in a day, the next one has its plan already and goes too.
+        Instant resumesAt = Pattern.compile("[0-9-]{10}T00:00:00Z")
+                .matcher(answer)
+                .results()
+                .map(midnight -> Instant.parse(midnight.group()))
+                .max(Instant::compareTo)
+                .orElseThrow();
         operator.run("admin", "give-up-days").ok();
         // No release comes until midnight, and the catalogue must not wait for one.
         String title = "stored at " + now;
@@ -234,7 +244,7 @@ class PostgresFollowsIT {
                         .allMatch(follower -> follower.hasTables()
                                 && rows(follower.schema, "SELECT title FROM catalogue")
                                         .contains(title)));
-        advanceTo(now.truncatedTo(ChronoUnit.DAYS).plus(Duration.ofMinutes(1441)));
+        advanceTo(resumesAt.plusSeconds(60));
     }
 
     private void advanceTo(Instant time) {
