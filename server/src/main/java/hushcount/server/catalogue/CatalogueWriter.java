@@ -91,6 +91,7 @@ public final class CatalogueWriter implements CatalogueInput.Sink, Closeable {
     public void finish(Catalogue replaced, Set<String> countedWith) throws IOException {
         boolean continues = !field.isEmpty() && replaced.field().equals(field);
         if (!continues
+                && replaced.places() > 0
                 && countedWith.stream()
                         .anyMatch(edition -> replaced.edition(edition).isPresent())) {
             throw new Refusal(
