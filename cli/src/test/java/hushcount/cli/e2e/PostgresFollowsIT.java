@@ -203,7 +203,8 @@ class PostgresFollowsIT {
                     playsAt(Instant.parse(day + "T10:00:00Z")).stream()
                             .map(Json.MAPPER::writeValueAsString)
                             .toList());
-            operator.run("admin", "import", file, "--from", day, "--to", day, "--dir", cluster.directory()).ok();
+            operator.run("admin", "import", file, "--from", day, "--to", day, "--dir", cluster.directory())
+                    .ok();
         }
     }
 
