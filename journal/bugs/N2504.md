@@ -20,3 +20,6 @@
 **What is left.** A recovered cluster counts as a rehearsal until `take-over-store`, and publishes without marks meanwhile, while `status` and `recover` report a failure. Before `finalize` a replaced cluster still acknowledges events, since 6.0.0 cannot read the hold.
 
 **Tests.** `OneBudgetTest`, which is seeded, `ControllerLeaderTest.aReplacedClusterPublishesNothingUntilItTakesItsFolderBack` and `ObjectStoreIT.aClusterWhoseFolderIsTakenOverHaltsUntilItTakesItBack`.
+
+**An outdated script.** The one for 4.0.0's `second-cluster-deletes-the-firsts-days` waits for a release from a second cluster in the first one's folder. That release would have no mark, so it is now withheld, and the script ends without a verdict.
+With that one wait left out it passes, and so does its control. `StoreCareTest.anotherClusterTakesNoFolderThatHasMerelyLostItsLabel` and `LastCopyTest` hold its rule.
