@@ -13,4 +13,6 @@
 
 **Idea for the fix.** On a day with prices, let a minutely rollup's upper end allow for the dearest price, or for that of its track's main keys. Give `PlannedHabitsTest` a rollup.
 
-Open.
+**Fix.** On a priced day, version 7 of the estimator takes every key of a minutely rollup for one of price 2 (`DearListening.stepBehind`). That widens those keys' upper ends, giants' too.
+
+**Test.** `AlbumListeningTest.onAPricedDayARollupsUpperEndsAllowForTheMainKeysPrices`. The script passes, with 0 of 50 albums above their interval.

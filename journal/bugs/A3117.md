@@ -12,4 +12,6 @@
 
 **Idea for the fix.** Skip the check for printouts whenever the column's separator is given, and advise `--split 'artist=; '`.
 
-Open.
+**Fix.** The advice is `--split 'artist=; '`. With a separator that the user names, no name is taken for a printout.
+
+**Test.** `CatalogueImportTest.theAdviceOnOneOddNameStillSplitsTheOthers` failed before.

@@ -12,4 +12,6 @@
 
 **Idea for the fix.** Always ask. A day with next to no morning is a poor measure whatever its caps.
 
-Open.
+**Fix.** No day is whole unless its traffic had begun in the morning.
+
+**Test.** `CapPlannerTest.otherPointsStayAfterSuchADayToo`. The script passes.

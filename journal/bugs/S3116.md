@@ -12,4 +12,6 @@
 
 **Idea for the fix.** Go by the values: refuse a record without a date if an unread cell holds a date that is still to come.
 
-Open.
+**Fixed in part.** A CSV row with an empty `released` and a value under a likely other name is refused. `EmbargoFailsShutTest.aNullDoesNotStandForADateUnderAnotherName` failed before.
+
+**Still open.** A first catalogue with its dates under a name such as `Release` or `rel_date`, or nested, is stored without dates, with only a note. No list of names is whole; refusing any unread column that holds coming dates would be.

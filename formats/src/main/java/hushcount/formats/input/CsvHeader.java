@@ -21,6 +21,8 @@ final class CsvHeader {
     private final List<String> names;
     private final int[] columnOfSource;
     private final List<String> foldedKeyColumns;
+    /** Unread columns that probably stand for a source; see {@link EventLayout#withOtherNames}. */
+    final int[] otherNamed;
 
     CsvHeader(List<String> names, EventLayout layout, long line, boolean mayLackFields) throws BadInputException {
         this.names = names;
@@ -59,6 +61,9 @@ final class CsvHeader {
             }
             columnOfSource[source] = columns[0];
         }
+        otherNamed = IntStream.range(0, names.size())
+                .filter(column -> !isRead(column) && layout.sourceMeantBy(names.get(column)) != EventLayout.UNREAD)
+                .toArray();
         foldedKeyColumns = IntStream.range(0, columnOfSource.length)
                 .filter(source -> !layout.mayBeEmpty(source))
                 .mapToObj(source -> folded(layout.sources().get(source)))

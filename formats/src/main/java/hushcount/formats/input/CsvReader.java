@@ -352,9 +352,25 @@ final class CsvReader implements EventReader {
                     event.refuse(source, cellFault);
                 }
             }
+            refuseValuesUnderOtherNames(columns);
             event.finish();
         }
         event.setRaw(input.bytes(), input.start(), input.start() + row.length());
+    }
+
+    private void refuseValuesUnderOtherNames(CsvHeader columns) {
+        for (int column : columns.otherNamed) {
+            String name = columns.names().get(column);
+            int source = layout.sourceMeantBy(name);
+            if (event.value(source).length <= 0 && column < row.cells()) {
+                Value other = new Value();
+                row.copy(column, other);
+                CsvCells.emptyIfNull(other, row.isQuoted(column));
+                if (other.length > 0) {
+                    event.refuse(source, layout.adviceIfMeant(source, name));
+                }
+            }
+        }
     }
 
     private @Nullable String checkCell(CsvHeader columns, int source, Value value) {

@@ -32,6 +32,7 @@ final class ListCells {
 
     private final Map<String, Long> cellsBySuspect = new TreeMap<>();
     private final boolean isChosen;
+    private final boolean hasChosenSeparator;
     private boolean holdsBareLists;
     /** PostgreSQL quotes only the names that need it, so bare ones may follow. */
     private boolean beganWithLists;
@@ -44,6 +45,7 @@ final class ListCells {
     ListCells(String column, @Nullable String chosen) {
         this.column = column;
         isChosen = chosen != null && (chosen.isEmpty() || chosen.equals(BRACKETS));
+        hasChosenSeparator = chosen != null && !isChosen;
         holdsBareLists = BRACKETS.equals(chosen);
         if (chosen != null) {
             separator = isChosen ? null : Pattern.compile(Pattern.quote(chosen));
@@ -89,7 +91,7 @@ final class ListCells {
         for (String name : names) {
             if (isPrintout(name)) {
                 throw new BadInputException(
-                        "line %1$d: \"%2$s\" (%3$.60s) is how a program prints a value. Give --split %2$s= if it is a name, and otherwise %4$s"
+                        "line %1$d: \"%2$s\" (%3$.60s) is how a program prints a value. Give --split '%2$s=%5$s' if it is a name, and otherwise %4$s"
                                 .formatted(
                                         line,
                                         column,
@@ -98,7 +100,8 @@ final class ListCells {
                                                         && PrintedLists.inAnyForm(cell)
                                                                 .isPresent()
                                                 ? "--split '" + column + "=[]'"
-                                                : "export the names alone, as in Ada; Bo"));
+                                                : "export the names alone, as in Ada; Bo",
+ separator == null ? "" : Catalogue.VALUE_SEPARATOR));
             }
         }
         return names;
@@ -106,6 +109,9 @@ final class ListCells {
 
     /** Titles and albums are freer, so there only a list of quoted names is taken for one. */
     private boolean isPrintout(String name) {
+        if (hasChosenSeparator) {
+            return false;
+        }
         if (separator != null || holdsBareLists) {
             return PrintedLists.isPrintout(name);
         }

@@ -92,6 +92,15 @@ class CatalogueImportTest extends WithStagedNode {
     }
 
     @Test
+    void theAdviceOnOneOddNameStillSplitsTheOthers() throws Exception {
+        String file = "track,artist\nhit,Ada; Bo\nhit,{dps}";
+
+        assertThat(store("", file).refusal()).contains("--split 'artist=; ' if it is a name");
+        assertThat(store("?split_artist=%3B%20", file).status()).isEqualTo(200);
+        assertThat(groups("artist")).containsExactlyInAnyOrder("Ada", "Bo", "{dps}");
+    }
+
+    @Test
     void clickHousesListsAreUnescapedOnce() throws Exception {
         store("?csv=backslashes", "track\ttitle\tartist\nhit\tDon\\'t Cry\t['Guns N\\' Roses','AC\\\\DC']");
 
