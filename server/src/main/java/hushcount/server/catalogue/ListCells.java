@@ -101,7 +101,7 @@ final class ListCells {
                                                                 .isPresent()
                                                 ? "--split '" + column + "=[]'"
                                                 : "export the names alone, as in Ada; Bo",
- separator == null ? "" : Catalogue.VALUE_SEPARATOR));
+                                        separator == null ? "" : Catalogue.VALUE_SEPARATOR));
             }
         }
         return names;

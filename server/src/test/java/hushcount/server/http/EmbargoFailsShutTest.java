@@ -137,8 +137,10 @@ class EmbargoFailsShutTest extends WithStagedNode {
         String record = "{\"track\":\"new\",\"released\":null,\"release_date\":%s}";
 
         assertThat(send("", record.formatted("\"2026-04-01\"")).refusal()).contains("release_date");
-        assertThat(send("", "track,released,release_date|new,,2026-04-01").refusal()).contains("release_date");
-        assertThat(send("", "track,released,release_date|new,,|old,1999,1998").status()).isEqualTo(200);
+        assertThat(send("", "track,released,release_date|new,,2026-04-01").refusal())
+                .contains("release_date");
+        assertThat(send("", "track,released,release_date|new,,|old,1999,1998").status())
+                .isEqualTo(200);
         assertThat(send("", record.formatted("null")).status()).isEqualTo(200);
     }
 
