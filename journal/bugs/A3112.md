@@ -1,15 +1,13 @@
-# A3112: a relapse leaves the first outage's lost hours unmarked
+# A3112: a relapse left the first outage unmarked
 
-**Found by** a model tester of [A2001](A2001.md)'s fix.
+**Found by** a model tester of the fix of [A2001](A2001.md).
 
-**Promise.** The cluster adds an incident "for the minutes in which it was down itself, … if their events are late by the time that producers can send them" (`reference/http-api.md`).
+**How it showed.** The cluster was down from 20:00 to 22:30, up for a minute, and down until 01:00. The lost hour from 21:00 read 0, with no mark.
 
-**Steps.** With the default lateness, the cluster is down from 20:00 to 22:30, up for a minute, and down until 01:00. In that minute the producer sends three minutes of its backlog, as the rule presumes. The rest is `late` at 01:00.
+**Cause.** At 22:30 the backlog could still count, so nothing was marked. Its minutes were then published, and no later leader knew of it.
 
-**Expected and got.** The hours from 20:03 are marked. Only 22:31 to 23:59 is. The 6,000 plays from 21:00 to 22:00 read about 0, with no mark, in 2 of 2 runs. The day's total is marked. **Control.** Without the minute in between, 20:00 to 23:59 is marked.
+**Fix.** After an outage of half an hour or more, all its minutes get an incident at once. The leader removes it when the producers must have caught up. It stays if another outage or another leader comes first.
 
-**Cause.** `Outages` judges each gap alone, and forgets a backlog that producers cannot have sent yet.
+**Cost.** Figures are `incomplete` for a third of the outage's length after it. A change of leader in that time leaves an incident for the operator to remove. A relapse after a shorter outage is still missed.
 
-**Idea for the fix.** Keep in the controller's state since when a backlog is presumed, and until when. A gap that begins before then counts from the backlog's oldest minute. This too goes only by clocks.
-
-Open.
+**Tests.** `OutagesTest`.

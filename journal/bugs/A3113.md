@@ -1,15 +1,13 @@
 # A3113: listeners that doubled `fell`
 
-**Found by** a model tester of [A2707](A2707.md)'s fix.
+**Found by** a model tester of the fix of [A2707](A2707.md).
 
-**Promise.** `movement_low` and `movement_high` are the difference's 95% interval, and at most 1 in 20 verdicts is chance (`reference/http-api.md`).
+**How it showed.** An artist's listeners went from 1,000 to 2,000, and read -500 to -500, `fell`.
 
-**Steps.** A daily rollup by artist has `per_key = 1` and 20 points. An artist has 1,000 listeners on one day. On the next she has 2,000, of whom three quarters first hear 25 other artists.
+**Cause.** The caps can leave listeners out too, and nothing measures how many. Ratios allowed for that, and movements did not.
 
-**Expected and got.** `rose`, or no verdict. The movement is -500 to -500, `fell`, and no note names the caps, in 2 of 2 runs. The second day itself reads 500 to 500, `good`. **Control.** If they hear only her, it is 1,000.
+**Fix.** A movement of listeners has no interval and no verdict.
 
-**Cause.** `Movers.mover` still subtracts counts after the caps if they are of listeners, and says that they are not saturated. A ratio of the same counts is withheld, because "nothing measures how many listeners the caps leave out".
+**Cost.** No count of listeners `rose` or `fell` any more, the watch list's included. One period's count of listeners is still graded by its noise alone.
 
-**Idea for the fix.** Give such a movement `Gap.UNMEASURED_CAPS`. At least, let tables say that listeners past the caps are left out.
-
-Open.
+**Tests.** `UnitsIT`.

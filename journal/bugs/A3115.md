@@ -1,15 +1,13 @@
-# A3115: a watch whose backlog comes after midnight reads `good` for ever
+# A3115: a watch lost its backlog after midnight, unmarked
 
-**Found by** a model tester of [A2701](A2701.md)'s fix.
+**Found by** a model tester of the fix of [A2701](A2701.md).
 
-**Promise.** After a backlog, "the rows that reach its end are `incomplete` from then on" (`reference/rollups.md`).
+**How it showed.** A watch ended at 23:57, and its backlog came at 00:05. The day's total stayed 2,000, `good`, for 4,000.
 
-**Steps.** A release at 21:50 UTC is watched until 23:57. The feed is held up from 23:30, and its backlog counts at 00:05. Read the album's first listeners with `--minute` and that date, or with `top`.
+**Cause.** A total went by its own release, and a day's last total has no later one.
 
-**Expected and got.** 4,000, or a mark. It reads 2,000 to 2,000, `good`, in 2 of 2 runs. With `--since 1d` it is marked. **Control.** If the backlog comes at 23:59, the total is marked.
+**Fix.** That total goes by the releases until its events would be late.
 
-**Cause.** `WatchLosses.ofTotal` goes by the total's own release. No later total of that day exists, and on the next day the track is not watched.
+**Cost.** On a day with a watch list, a node ranks the day's last release anew in each of those minutes.
 
-**Idea for the fix.** Let a day's last total take in the next day's delays, as a period does. Incidents already add marks to old rows.
-
-Open.
+**Tests.** `WatchedBacklogIT`.

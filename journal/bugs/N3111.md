@@ -1,15 +1,13 @@
-# N3111: the on-call guide lets one listener decide an incident
+# N3111: the guide let one listener decide an incident
 
-**Found by** a model tester of [A2001](A2001.md)'s fix.
+**Found by** a model tester of the fix of [A2001](A2001.md).
 
-**Promise.** "Analysts see incidents, so one must not depend on any one listener" (`reference/http-api.md`).
+**How it showed.** The on-call guide said to remove the cluster's incident if no event was `late`. One listener's late event then decided what analysts see.
 
-**Steps.** The cluster is down from 20:00 to 23:30, and adds an incident. The producers catch up at once. In one of two worlds, the target then sends one play of the day before. The operator reads `admin verdicts`, and follows `guides/on-call.md`: "remove it if no event was `late`".
+**Cause.** The advice went by verdicts.
 
-**Expected and got.** Analysts see the same in both worlds. They see the incident exactly if the target sent that play, in 2 of 2 runs. **Control.** If the operator leaves the incident, both worlds have it.
+**Fix.** It goes by whether the producers had caught up in time, and says why.
 
-**Cause.** The guide has the operator apply the very rule that A2001 rejects for the code. The program is not at fault.
+**Cost.** None.
 
-**Idea for the fix.** Let the operator go by the producers' clocks, such as whether they had caught up before midnight, and never by the totals of verdicts. Say so beside `incident add` too.
-
-Open.
+**Tests.** None, since only the guide changed.
