@@ -71,7 +71,8 @@ public record Settings(
     }
 
     public Settings withoutWatchList() {
-        return new Settings(privacy, lateness, earliness, retentionDays, cellSize, new WatchList(0, watch.points()), store);
+        return new Settings(
+                privacy, lateness, earliness, retentionDays, cellSize, new WatchList(0, watch.points()), store);
     }
 
     public Settings withLateness(Lateness other) {
@@ -84,6 +85,14 @@ public record Settings(
 
     public Settings withStore(@Nullable StoreSettings other) {
         return new Settings(privacy, lateness, earliness, retentionDays, cellSize, watch, other);
+    }
+
+    public Settings withPrivacy(Parameters other) {
+        return new Settings(other, lateness, earliness, retentionDays, cellSize, watch, store);
+    }
+
+    public Settings withEpsilonOfAtMost(double most) {
+        return privacy.epsilon() > most ? withPrivacy(privacy.withEpsilon(most)) : this;
     }
 
     /** Refuses a budget that protects nobody, unless the cluster runs on a test clock. */
