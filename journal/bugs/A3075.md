@@ -1,6 +1,6 @@
 # A3075: a day's hours never get an acquired track
 
-**Found by** a model that tested the fix of [A2310](A2310.md) and had not written it.
+**Found by** a model that tested the fix of A2310 and had not written it.
 
 **Promise** (guides/postgresql.md). "Each day that the cluster can read is kept equal to it, also if … your token's label acquires a track."
 
