@@ -12,6 +12,8 @@
 
 Dry runs also passed half a day in silence, once each: on a disk, `y=2026/m=03/d=04/h=2/SUB/a.json` beside `h=1/a.json`, and `2026/03/04/late/b.json`; in a bucket, `SUB/000000_0` under `dt=*/part-*`, and `SUB/000000_0.deflate` or `SUB/x.txt` under `dt=*/*`. A link to a Delta table's partition hides its log.
 
-**Idea.** Search the sibling partitions too, at least those named for a wanted day. Doubt a day with under, say, a tenth of the events of its neighbours in the input, which also covers a partition that is missing altogether.
+**Fix.** The partitions of the wanted days are checked too, beside those that files were named in. A day under a twentieth of its neighbour's size is refused.
 
-Open.
+**Cost.** A real day that small needs `--accept`.
+
+**Test.** `ImportInputTest.aWantedDaysPartitionIsMissedThoughNoFileOfItIsNamed` and `DayEvidenceTest.stragglersInTheNextFileDoNotPassForTheirDay`.

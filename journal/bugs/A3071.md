@@ -10,6 +10,8 @@
 
 **Cause.** `DayEvidence.note` ignores an invalid record's own time, even if it is sound, and charges the days of the valid records beside it. If such a day is outside `--from` and `--to`, nothing is refused. If it is inside, the message names the wrong day.
 
-**Idea.** Charge an invalid record to its own day where its time can be read. Charge the others to every wanted day that the file may hold, or refuse any file that is mostly invalid.
+**Fix.** A long run of invalid records counts against every day that it may hide, also beyond its file's first or last valid record. [A3070](A3070.md)'s check of sizes catches the stragglers as well. The parser still gives an invalid record no time.
 
-Open.
+**Cost.** A sound day beside such a run needs `--accept`.
+
+**Test.** `DayEvidenceTest.stragglersInTheNextFileDoNotPassForTheirDay`.

@@ -18,4 +18,4 @@ By reading, every period that reaches the day fails while an uninterrupted resto
 
 **Idea for the fix.** Stage such a day as an import does, and move `firstRetainedDay` only once its shards are in. Restore the newest expired day first, so that none lies in doubt behind it ([A61](A61.md)).
 
-Open.
+Open. The fix needs a staged state for restores, which the counters must spare from the retention, and a new order of days. `ClosedDayTest.anErasedDayStaysPastTheRetentionUntilItsShardsAreIn` shows it.

@@ -11,6 +11,6 @@ In a bucket, `metadata/x/y/album_metadata.json` bars every import from the whole
 
 **Cause.** `LakeLayout` takes any name that contains `metadata.json`, in a bucket at any depth, in `metadata/` of any folder up to the root. No option overrules it.
 
-**Idea.** Match Iceberg's own names (`v3.metadata.json`, `00003-UUID.metadata.json`, also with `.gz`) directly in that folder, and Hive's seven digits. Or let `--leave-out` name the supposed log.
+**Fix.** Only the names that Iceberg gives its metadata count, such as `v3.metadata.json` and `00003-….metadata.json`.
 
-Open.
+**Test.** `ImportInputTest.aStarStandsForAPartOfOneNameAndMarkersAreNoData`.

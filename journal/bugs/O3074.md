@@ -11,6 +11,8 @@ A cluster that 6.0.0 made by this guide starts and plans, but refuses `config ap
 
 **Cause.** `Ceiling.check` now refuses `kept` under a daily ceiling too, and the example has two tables.
 
-**Idea.** Take the ceiling or the tables out of the guide, and say what that costs. Let a cluster keep the tables that it has already, since they spend nothing more.
+**Fix.** The guide sets no ceiling, and says that one rules the tables out. A cluster may keep a table that one of its days has, since that spends nothing more.
 
-Open.
+**Cost.** A new cluster has either a ceiling or estimates of daily rollups.
+
+**Test.** `CeilingPlansTest.aKeptTableIsRefusedUnderAnyCeilingUnlessADayHasItAlready`, and the guide's own commands in `OperatorGuidesIT`.

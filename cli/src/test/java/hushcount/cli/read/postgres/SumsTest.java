@@ -56,7 +56,7 @@ class SumsTest {
             for (int sum = 0; sum < SUMS; sum++) {
                 assertThat(found.get(sum))
                         .as("sum %d", sum)
-                        .isEqualTo(Arrays.stream(sums.get(sum).answer.cellsAfter(false))
+                        .isEqualTo(Arrays.stream(sums.get(sum).answer.cellsAfter(Answer.Extras.NONE))
                                 .map(String::valueOf)
                                 .collect(Collectors.joining("|")));
             }
@@ -72,7 +72,15 @@ class SumsTest {
             assertThat(divided).isGreaterThan(100);
         }
         assertThat(sums.stream().map(sum -> sum.answer.quality().word()).distinct())
-                .containsExactlyInAnyOrder("good", "fair", "rough", "at least", "noise", "delayed", "incomplete");
+                .containsExactlyInAnyOrder(
+                        "good",
+                        "fair",
+                        "rough",
+                        "at least",
+                        "noise",
+                        "delayed",
+                        "incomplete",
+                        "delayed and incomplete");
     }
 
     private static void install(Database database) {
@@ -188,8 +196,8 @@ class SumsTest {
             long count = Math.round(size * random.nextDouble() + stddev * random.nextGaussian());
             Estimate estimate = hasEstimates && !oneIn(60) ? randomEstimate(count, stddev, withholds) : null;
             sum.add(new Figure(Interval.ofRow(count, stddev), estimate));
-            boolean isDelayed = oneIn(60) && number % 2 == 0;
-            boolean isIncomplete = oneIn(60) && number % 2 == 1;
+            boolean isDelayed = oneIn(60);
+            boolean isIncomplete = oneIn(60);
             delayed |= isDelayed;
             incomplete |= isIncomplete;
             String day = "2026-03-0" + (1 + random.nextInt(7));

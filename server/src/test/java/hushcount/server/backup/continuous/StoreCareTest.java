@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
@@ -208,6 +209,10 @@ class StoreCareTest {
         for (String missed : bucket.namesWith(StoredFile.ARCHIVES)) {
             next.objects.putAll(bucket.objects);
             assertThat(first.objectionTo(next, days)).isEmpty();
+            next.objects.put(missed, new byte[Objects.requireNonNull(bucket.objects.get(missed)).length]);
+            assertThat(first.objectionTo(next, days))
+                    .as("with other bytes in " + missed)
+                    .isPresent();
             next.delete(missed);
             assertThat(first.objectionTo(next, days)).as(missed).isPresent();
         }
@@ -220,6 +225,15 @@ class StoreCareTest {
         assertThat(second.objectionTo(bucket, List.of(second.day(DAY)))).isEmpty();
         bucket.delete(bucket.namesWith(StoredFile.LOGS).getFirst());
         assertThat(second.objectionTo(bucket, List.of(second.day(DAY)))).isPresent();
+    }
+
+    @Test
+    void aCopiedPlanOfTheOpenDayGetsItsPiecesBeforeItIsCalledBackedUp() throws IOException {
+        bucket.deleteAll("counts/");
+        first.nameAnotherStore();
+        first.backUp();
+        assertThat(first.backedUpMinute()).contains(PaperCluster.FIRST_MINUTE);
+        assertThat(bucket.namesWith(StoredFile.LOGS)).hasSize(StoringCluster.SHARDS);
     }
 
     @Test
