@@ -11,6 +11,6 @@ It needs no race in a schema of 6.0.0, which copied the day again for its delay 
 
 **Cause.** `Periods.copy` renews the hours only if a stale day's digest changes. That assumes that the day was copied under the same catalogue as its hours. A day that is copied between a change and the next `copyCatalogue`, for the first time or for its delay marks, already has the new digest.
 
-**Idea.** Compare the day's keys with those of its last hour, and mark the hours stale if they differ. After an upgrade, mark all hours stale.
+**Fix.** A period is `unchecked` from its copy until the next look at the catalogue. If that finds a change, unchecked hours and the hours of unchecked days are copied again in any case. So are all hours of such an export's schema from 6.0.0. A stale day is copied before any of its hours. To compare the day with its last hour would miss a change between two hours.
 
-Open.
+**Tests.** `FollowingTest.aDayThatWasCopiedUnderANewerCatalogueThanItsHoursHasThemCopiedAgain`, and the seeded test before it.

@@ -10,6 +10,6 @@
 
 **Cause.** `Tables.copyCatalogue` skips `markStale` if the present token sees ahead, though the rows may have been copied by one that did not.
 
-**Idea.** Store `sees_ahead` with the cursor, and mark all stale when it changes.
+**Fix.** The schema stores whether its token saw ahead. The periods are spared only if the old token and the new one both do.
 
-Open.
+**Test.** `FollowingTest.aTokenThatSeesAheadBringsTheNamesThatTheOneBeforeCouldNotSee`.

@@ -10,6 +10,6 @@
 
 **Cause.** `KeyJudge.showsValue` hides a track without a visible record from every scope. `/v1/incidents` then gives `where: {}`. But a scope that has no column of the catalogue reads that track's id and rows anyway, and a token without a scope is told it.
 
-**Idea.** Show the track to a scope that the catalogue does not decide.
+**Open.** Nothing tells a scope by region from one by distributor, to which the id would name a rival's coming track (S2314). The tables mark too much, and never too little. A copy could match a digest of the id instead.
 
-Open.
+**Test.** `CopiesTest.anEmbargoedTracksIncidentMarksNoOtherTrackOfARegionsCopy`, a `@KnownBug`.
