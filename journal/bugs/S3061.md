@@ -2,7 +2,7 @@
 
 **Found by** a model tester of [S2907](S2907.md)'s fix.
 
-**Promise.** A record is hidden until its `released`, and "What `export` writes can be stored as a catalogue too" (`reference/catalogue.md`). By issue 77, an ambiguous date never means "released".
+**Promise.** A record is hidden until its `released`, and "What `export` writes can be stored as a catalogue too" (`reference/catalogue.md`). An ambiguous date never means "released".
 
 **Steps.** Store a single of 2025 that is also on an album of 1 April 2026, as two records. On 6 March, export a release with an operator's token, and store that file. Its cells are `Hit (Single); Surprise` and `2025-11-07; 2026-04-01`.
 Or store `{"track": "hit", "album": ["Hit (Single)", "Surprise"], "released": ["2025-11-07", "2026-04-01"]}`.

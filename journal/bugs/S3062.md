@@ -2,7 +2,7 @@
 
 **Found by** a model tester of [S2907](S2907.md)'s fix.
 
-**Promise.** A date "under another spelling of its column never means released: the record stays hidden, or the input is refused by name" (issue 77, part 1).
+**Promise.** A date "under another spelling of its column never means released: the record stays hidden, or the input is refused by name".
 
 **Steps.** On 6 March, store a first catalogue with an album of 1 April, whose column is `Released (ET)`, `Released (YYYY-MM-DD)`, `album_released`, `embargoed_until` or `Embargo`. Or store JSON in which `released` is null beside a `release_date`.
 
