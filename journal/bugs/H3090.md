@@ -16,6 +16,6 @@
 
 **Cause.** After a start, `StoreCheck` reads only the marks, and takes the successor's for a rollback. So no release is agreed, and `ReleaseMarker` never gets to look at the claims. `Status.needsStoreTakeover` does not know that the folder was once this cluster's.
 
-**An idea for the fix.** Look at the claims in that first check too.
+**Fix.** That first check asks for a successor too (`Succession`), so the cluster halts as replaced, and `recover` offers it no order.
 
-Open.
+**Test.** `ControllerLeaderTest.aClusterThatReturnsTakesItsSuccessorsReleasesForNoRollback`.

@@ -14,6 +14,6 @@
 
 **Cause.** `DayFolder.mendFromParity` trusts the manifest's length, and replaces the file before it checks the result.
 
-**An idea for the fix.** Check the rebuilt bytes first.
+**Fix.** The rebuilt bytes go into a draft, which replaces the file only if it has the manifest's checksum. Otherwise the run fails and names the file.
 
-Open.
+**Test.** `DayFolderTest`.

@@ -14,6 +14,7 @@ import hushcount.server.read.edition.Editions;
 import hushcount.server.read.release.Releases;
 import hushcount.server.read.release.Room;
 import hushcount.server.read.release.Stop;
+import hushcount.server.store.HeapShares;
 import hushcount.server.store.LruCache;
 import java.util.List;
 import java.util.Map;
@@ -39,10 +40,11 @@ public final class Access {
         this.releases = releases;
         this.counters = counters;
         catalogues = new Catalogues(env, releases, files);
-        charts = new Charts(env, env.maxHeapBytes() / 10);
-        recentLookUps = new RecentLookUps(env.maxHeapBytes() / 32);
-        fieldValues = new LruCache<>(env.maxHeapBytes() / 256);
-        answers = new LruCache<>(env.maxHeapBytes() / 32);
+        HeapShares heap = new HeapShares(env.maxHeapBytes());
+        charts = new Charts(env, heap.cachedCharts());
+        recentLookUps = new RecentLookUps(heap.cachedLookUps());
+        fieldValues = new LruCache<>(heap.cachedFieldValues());
+        answers = new LruCache<>(heap.cachedAnswers());
     }
 
     public Catalogue catalogue(Token token) {

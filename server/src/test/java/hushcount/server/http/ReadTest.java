@@ -9,6 +9,7 @@ import hushcount.formats.Json;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Lookups;
 import hushcount.privacy.Parameters;
+import hushcount.server.view.Progress;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -111,6 +112,15 @@ class ReadTest extends WithStagedNode {
             assertThat(node.get(path).status()).as(path).isEqualTo(503);
         }
         node.controller.lostThrough = 0;
+        node.controller.holds = List.of(Progress.Hold.RESTORED);
+        node.controller.announce();
+        assertThat(node.get("/v1/top?minute=2026-03-06T05:00:00Z").status())
+                .as("in a halt that leaves the tokens in no doubt")
+                .isEqualTo(200);
+        for (String path : List.of("/v1/top?minute=2026-03-06T05:01:00Z", "/v1/series?day=2026-03-07&" + HIT)) {
+            assertThat(node.get(path).status()).as(path).isEqualTo(503);
+        }
+        node.controller.holds = List.of();
         node.controller.firstRetainedDay = 0;
         node.controller.published = FIRST - 1;
         node.controller.announce();

@@ -25,6 +25,7 @@ import hushcount.server.view.Placement;
 import hushcount.server.view.Progress;
 import hushcount.server.view.Publication;
 import hushcount.server.view.Roster;
+import hushcount.server.view.Salting;
 import hushcount.server.view.Schedule;
 import hushcount.server.view.StagedViews;
 import hushcount.server.view.StoredCatalogue;
@@ -66,6 +67,7 @@ final class StagedController extends StagedViews implements ControllerClient {
     volatile Lateness lateness = Lateness.of(Duration.ofHours(1));
     volatile List<Incident> incidents = List.of();
     volatile int lostThrough;
+    volatile List<Progress.Hold> holds = List.of();
     volatile boolean onTestClock = true;
     volatile boolean reachable = true;
     /** Whether the node has had a view since its start. */
@@ -137,7 +139,10 @@ final class StagedController extends StagedViews implements ControllerClient {
                         published + 1,
                         0,
                         onTestClock ? Minutes.startMillis(published + 1) : 0,
-                        lostThrough)));
+                        lostThrough,
+                        holds,
+                        null,
+                        Salting.NONE)));
         return current();
     }
 
