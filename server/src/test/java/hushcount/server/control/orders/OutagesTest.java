@@ -9,6 +9,7 @@ import hushcount.server.settings.Lateness;
 import hushcount.server.settings.Settings;
 import hushcount.server.view.Incident;
 import hushcount.server.view.Progress;
+import hushcount.server.view.Publication;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +21,7 @@ import org.junit.jupiter.api.Test;
 class OutagesTest {
     private PaperCluster cluster;
     private Outages outages;
+    private long leaptMillis;
 
     private void start(Lateness lateness) {
         cluster = new PaperCluster(3, 0, Settings.DEFAULT.withLateness(lateness));
@@ -39,7 +41,11 @@ class OutagesTest {
         cluster.freeze(millisAt(minute));
         cluster.restarted = !isLed;
         cluster.report((_, _) -> List.of());
-        outages.mark(cluster.state, cluster.nodeReports, OptionalLong.of(millisAt(minute)), 0)
+        outages.mark(
+                        cluster.state,
+                        cluster.nodeReports,
+                        OptionalLong.of(millisAt(minute)),
+                        millisAt(minute) - leaptMillis)
                 .ifPresent(cluster::commit);
     }
 
@@ -58,7 +64,7 @@ class OutagesTest {
         start(Lateness.DAY);
 
         lookAt(180, false);
-        lookAt(181, true);
+        run(181, 245, true);
 
         assertThat(incidents()).containsExactly(incident(0, 59));
     }
@@ -73,14 +79,32 @@ class OutagesTest {
     }
 
     @Test
-    void anOutageWhoseBacklogStillCountsMarksNothing() {
+    void anOutageWhoseBacklogStillCountsIsMarkedOnlyUntilThatIsSent() {
         start(Lateness.DAY);
 
         run(0, 70, true);
         run(71, 600, false);
-        lookAt(601, true);
+        run(601, 770, true);
+        assertThat(incidents()).containsExactly(incident(70, 601));
 
+        run(771, 780, true);
         assertThat(incidents()).isEmpty();
+    }
+
+    @Test
+    void aSecondOutageKeepsTheMarkOnTheFirstOnesBacklog() {
+        for (boolean newLeader : List.of(false, true)) {
+            start(Lateness.DAY);
+            run(0, 70, true);
+            run(71, 300, false);
+            run(301, 302, true);
+            outages = newLeader ? new Outages() : outages;
+            run(303, 310, false);
+
+            run(311, 600, true);
+
+            assertThat(incidents()).contains(incident(70, 301));
+        }
     }
 
     @Test
@@ -91,12 +115,44 @@ class OutagesTest {
         run(31, 150, true);
         cluster.commit(cluster.state.with(cluster.state.progress().without(Progress.Hold.UNVOUCHED)));
 
-        lookAt(151, true);
+        run(151, 200, true);
         assertThat(incidents()).containsExactly(incident(30, 59));
 
         cluster.order(new AdminRequest.RemoveIncident(incident(30, 59)));
-        run(152, 160, true);
+        run(201, 210, true);
         assertThat(incidents()).isEmpty();
+    }
+
+    @Test
+    void aLeaderThatWasPausedMarksThatTime() {
+        start(Lateness.DAY);
+        run(0, 30, true);
+
+        run(180, 240, true);
+
+        assertThat(incidents()).containsExactly(incident(30, 59));
+    }
+
+    @Test
+    void aClockThatLeapsWhileTheShardsAreOpenMarksNothing() {
+        start(Lateness.DAY);
+        run(0, 30, true);
+        leaptMillis = millisAt(180) - millisAt(30);
+
+        run(180, 185, true);
+
+        assertThat(incidents()).isEmpty();
+    }
+
+    @Test
+    void aMinuteThatIsAgreedWhileItsShardIsDownIsMarkedOnceAndAlone() {
+        start(Lateness.of(Duration.ofMinutes(30)));
+        cluster.state = cluster.state.with(
+                cluster.state.progress().withAgreed(new Publication(PaperCluster.FIRST_MINUTE, List.of(0L))));
+
+        run(100, 200, false);
+
+        assertThat(incidents()).containsExactly(incident(0, 0));
     }
 
     @Test
