@@ -24,7 +24,7 @@ Three nodes, with 40,000 events a second on a fixed set of keys unless the row s
 |---|---|
 | All are nearly full, and one is killed | Events go on after the failover. With a midnight as well, they waited 8 s. |
 | One is full, and the other two are large | Events go on. |
-| The same, and a large one is killed | All events stop, 2 of 2 times, where 6.0.0 goes on: [H3094](bugs/H3094.md). |
+| The same, and a large one is killed | All events stop, 3 of 3 times, where 6.0.0 goes on: [H3094](bugs/H3094.md). Since its mend, `status` says so. |
 | New keys until all are full, then a kill of all | No further event is acknowledged, and releases go on. A fourth node ends the wait within 17 s, and the counts are exact. |
 | The store and one node are down for 40 s, at 20,000 a second | Events go on at that rate, and the counts are exact. |
 
@@ -36,7 +36,7 @@ These held, once each:
 - Three upgraded nodes were put back to before a move of the store, and their epsilon was lowered during the halt. A revoked token read nothing. `recover` brought back five minutes, the new store and an incident, and kept the smaller epsilon.
 - A store that was lost during a restart, and one that was lost with every machine, could be replaced as the messages say.
 - A replaced site refuses `skip-store-check` and `recover`. After `take-over-store` it halts as rolled back, and publishes none of its successor's minutes. That is so before and after `finalize`.
-- The scripts of L3001 and H2503 pass.
+- The scripts of L3001, H2503 and L2800 pass, and so does the control of L2902.
 
 Found: [H3090](bugs/H3090.md), [L3091](bugs/L3091.md), [O3092](bugs/O3092.md) and [O3093](bugs/O3093.md). The scripts of all but O3092 pass after their mends.
 
@@ -46,4 +46,4 @@ On five nodes, `send` and the Python client each waited with 60,000 events for a
 
 ## Not run
 
-Cells, a zone's outage, small disks (H2603), events far ahead (H2602), cut listings (L2800), `declare-controller-lost`, a cut-off end (L2900), and the connector through a write-off.
+Cells, a zone's outage, small disks (H2603), events far ahead (H2602), a cut-off end (L2900), and the connector through a write-off.
