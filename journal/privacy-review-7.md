@@ -14,7 +14,7 @@ A gap never begins before the first unpublished minute, and must last two minute
 - Its last minute follows from when the shard had a leader again. That can depend on how much the shard must read back, to which every listener adds a little. This is timing, and outside the proof.
 - A failed audit halts the cluster because of one listener's account. That takes a faulty leader, and the halt is public anyway.
 
-**Removing it.** The on-call guide said to remove the incident "if no event was `late`". One listener's event then decides what analysts see, which two real clusters showed. Operators must go by clocks too.
+**Removing it.** The on-call guide said to remove the incident "if no event was `late`". One listener's event then decides what analysts see, which two real clusters showed. Operators must go by clocks too, as the guide now says. The cluster has since learnt to mark a long outage while producers catch up, and to remove that mark. I read that too: it goes by the same clocks.
 
 **A watch's `incomplete`.** `WatchLosses` reads everyone's noisy keys of the delays, which step 3 pays for, and the time of release in the key. Which values it asks for depends on that time and on the period, never on a count or a listing. It is post-processing.
 

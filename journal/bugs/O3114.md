@@ -15,3 +15,5 @@
 **Fix.** No day is whole unless its traffic had begun in the morning.
 
 **Test.** `CapPlannerTest.otherPointsStayAfterSuchADayToo`. The script passes.
+
+**After the planner always asks.** The points still halved in 2 of 15 runs, with and without the hint. The morning's noisy listeners are held against 2% with no margin, so in a small audience noise alone can pass.
