@@ -16,3 +16,5 @@
 **Fix.** On a priced day, version 7 of the estimator takes every key of a minutely rollup for one of price 2 (`DearListening.stepBehind`). That widens those keys' upper ends, giants' too.
 
 **Test.** `AlbumListeningTest.onAPricedDayARollupsUpperEndsAllowForTheMainKeysPrices`. The script passes, with 0 of 50 albums above their interval.
+
+**Cost.** In the tester's run every worldwide row of a priced day read `rough`. A hit with 13,637 plays read 13,054 to 20,188, where it reached to 15,100. A count of refusals by key would narrow that again.

@@ -6,7 +6,7 @@
 
 **Cause.** A day was whole if the *cluster* had run since the morning. And 6.0.0 let a first guess fall freely after a whole day.
 
-**Fix.** Points fall by at most half again. A day is whole only if its published number of listeners at 06:23 is at least 2% of that at 22:55. Otherwise the points stay, and a guess may still rise.
+**Fix.** Points fall by at most half again. A day is whole only if its published number of listeners at 06:23, less three standard deviations, is at least 2% of that at 22:55. Otherwise the points stay, and a guess may still rise.
 
 **Cost.** A light audience needs a day more to reach its points.
 

@@ -17,3 +17,5 @@
 **Test.** `CapPlannerTest.otherPointsStayAfterSuchADayToo`. The script passes.
 
 **After the planner always asks.** The points still halved in 2 of 15 runs, with and without the hint. The morning's noisy listeners are held against 2% with no margin, so in a small audience noise alone can pass.
+
+The tester then saw noise alone pass for a morning in 2 of 15 runs with 8,000 to 20,000 listeners. The morning must now stand three standard deviations clear (`CapChooserTest.noiseAloneDoesNotPassForAMorningsListeners`). Those runs were not repeated.

@@ -31,6 +31,9 @@ public final class CapChooser {
     /** Any audience has more of a day's listeners by then, whatever its time zones. */
     private static final double LEAST_IN_MORNING = 0.02;
 
+    /** Noise alone must not pass for them. An audience too small to tell keeps its points. */
+    private static final double MORNING_STDDEVS = 3;
+
     /** They suit an ordinary service, with some tens of events a listener. */
     private static final int FIRST_POINTS = 240;
 
@@ -121,7 +124,7 @@ public final class CapChooser {
 
     /** Whether a day's traffic had begun by its {@link #MORNING}, going by the published number of its listeners then. */
     public static boolean beganEarly(long listenersInMorning, Activity day) {
-        return (double) listenersInMorning >= LEAST_IN_MORNING * (double) day.everyone();
+        return (double) listenersInMorning - MORNING_STDDEVS * day.stddev() >= LEAST_IN_MORNING * (double) day.everyone();
     }
 
     /** The settings with the day's caps. Fixed caps stay as they are. */

@@ -17,6 +17,7 @@ import hushcount.privacy.SelfSetting;
 import hushcount.privacy.adaptive.CapChooser.Memory;
 import hushcount.privacy.adaptive.CapChooser.Yesterday;
 import hushcount.privacy.noise.Publisher;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -142,6 +143,14 @@ class CapChooserTest {
         assertThat(CapChooser.choose(Parameters.DEFAULT, new Yesterday(Caps.DEFAULT, light, false), Memory.UNLIMITED)
                         .caps())
                 .isEqualTo(UNCHANGED);
+    }
+
+    @Test
+    void noiseAloneDoesNotPassForAMorningsListeners() {
+        Activity small = new Activity(Collections.nCopies(Activity.LEVELS, 8000L), 500);
+
+        assertThat(CapChooser.beganEarly(1000, small)).isFalse();
+        assertThat(CapChooser.beganEarly(2000, small)).isTrue();
     }
 
     @Test
