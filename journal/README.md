@@ -7,6 +7,7 @@ bug of the last round of testing: who found it, its cause, the fix and the test.
 
 | Part | File | Records |
 |---|---|---|
+| Bugs | [bugs-of-7.0.0.md](bugs-of-7.0.0.md) | What is fixed, open and unchecked |
 | Privacy | [noise-shape.md](noise-shape.md) | Why the noise is a Haar tree and not a square-root factorization, and how it is derived |
 | | [privacy-over-many-days.md](privacy-over-many-days.md) | The bound over many days, the ceiling and the signed statement |
 | | [whole-catalogue.md](whole-catalogue.md) | Looking the whole catalogue up, stronger prices, and one threshold |

@@ -13,3 +13,5 @@
 **Idea for the fix.** Mark such minutes too. An operator can remove a false mark, while nobody notices a missing one.
 
 Open.
+
+The two cannot be told apart by these clocks, and [A2001](A2001.md)'s control leaps its clock. A fix would ask the time since boot, which goes on through a suspend. It has not been tried.
