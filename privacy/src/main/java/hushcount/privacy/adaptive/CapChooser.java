@@ -124,7 +124,8 @@ public final class CapChooser {
 
     /** Whether a day's traffic had begun by its {@link #MORNING}, going by the published number of its listeners then. */
     public static boolean beganEarly(long listenersInMorning, Activity day) {
-        return (double) listenersInMorning - MORNING_STDDEVS * day.stddev() >= LEAST_IN_MORNING * (double) day.everyone();
+        return (double) listenersInMorning - MORNING_STDDEVS * day.stddev()
+                >= LEAST_IN_MORNING * (double) day.everyone();
     }
 
     /** The settings with the day's caps. Fixed caps stay as they are. */
