@@ -53,8 +53,28 @@ final class AuthorityKey {
 
     /** A cluster that was created again knows only its first tokens, so until a token has restored it, it takes this key's proof for one. */
     Optional<Api> inPlaceOfUnknownToken(Connection connection) throws IOException {
+        return file(connection) != null && isUnknown(connection.api(Role.OPERATOR))
+                ? inPlaceOfToken(connection)
+                : Optional.empty();
+    }
+
+    /** Gives an order that a halted cluster takes from no token, since any may be a revoked one. */
+    void give(AdminRequest order, Connection connection) throws IOException {
+        try {
+            inPlaceOfUnknownToken(connection)
+                    .orElse(connection.api(Role.OPERATOR))
+                    .admin(order);
+        } catch (Failure refused) {
+            if (!String.valueOf(refused.getMessage()).startsWith(Progress.OLD_STATE_REASON)) {
+                throw refused;
+            }
+            inPlaceOfToken(connection).orElseThrow(() -> refused).admin(order);
+        }
+    }
+
+    private Optional<Api> inPlaceOfToken(Connection connection) throws IOException {
         Path file = file(connection);
-        if (file == null || !isUnknown(connection.api(Role.OPERATOR)) || !Files.exists(file)) {
+        if (file == null || !Files.exists(file)) {
             return Optional.empty();
         }
         Optional<String> proof = prove(connection.apiWith("none"), file, Purpose.STAND_IN);

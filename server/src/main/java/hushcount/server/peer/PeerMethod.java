@@ -76,6 +76,8 @@ public final class PeerMethod {
     public static final int FETCH_SHARD = 111;
     /** To the controller's leader: the days that the nodes need not keep, since the object store has them. */
     public static final int OFFLOAD_DAYS = 112;
+    /** From the controller's leader: a view's version. Fails unless this node can do in the object store what the next release waits for. */
+    public static final int TRY_STORE = 115;
 
     /** To the controller's leader, from the holder of a join secret: an address, answered with the member that has it from now on. */
     public static final int JOIN = 113;

@@ -4,13 +4,14 @@ import hushcount.env.Environment;
 import hushcount.formats.Minutes;
 import hushcount.server.admin.Refusal;
 import hushcount.server.bucket.Bucket;
+import hushcount.server.control.orders.StoreOrders;
 import hushcount.server.settings.StoreAddress;
 import hushcount.server.view.Day;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -27,9 +28,11 @@ final class StoreMove {
 
     private final Environment env;
     private final Bucket.Opener buckets;
+    private final FolderClaim claim;
     private @Nullable Search search;
 
-    StoreMove(Environment env, Bucket.Opener buckets) {
+    StoreMove(Environment env, Bucket.Opener buckets, FolderClaim claim) {
+        this.claim = claim;
         this.env = env;
         this.buckets = buckets;
     }
@@ -61,24 +64,21 @@ final class StoreMove {
                 && env.nanoTime() - done.finding().join().nanos() < FINDING_HOLDS_FOR.toNanos();
     }
 
-    static Optional<String> objectionTo(Bucket next, List<Day> days) {
+    Optional<String> objectionTo(Bucket next, List<Day> days) {
         try {
-            Set<Checkpoint> listed = Checkpoint.listIn(next);
+            claim.requireNoOtherClusterIn(next);
             for (Day day : days) {
-                StoredDay stored = new StoredDay(next, day);
-                Checkpoint last = stored.lastCheckpoint();
-                if (!listed.contains(last)
-                        || !stored.shardsLackedBy(last, Set.of()).isEmpty()) {
-                    return Optional.of(
-                            "The new store.url lacks " + Minutes.formatDay(day.number())
-                                    + ", or a part of it, and so do the nodes. Copy the objects there first. Or take store.local_days out, and wait until"
-                                    + " `hushcount status` shows no problem. If the former store is gone, restore a backup or run `hushcount admin give-up-days`.");
+                if (!new StoredDay(next, day)
+                        .reaches(Objects.requireNonNull(day.closing()).minute())) {
+                    return Optional.of("The new store.url lacks " + Minutes.formatDay(day.number())
+                            + ", or a part of it, and so do the nodes. Copy the objects there first. Or take store.local_days out, and wait until"
+                            + " `hushcount status` shows no problem. " + StoreOrders.IF_THE_STORE_IS_GONE);
                 }
             }
             return Optional.empty();
         } catch (IOException e) {
-            return Optional.of(
-                    "The new store.url must answer, since releases will wait for it: " + e.getMessage() + ".");
+            return Optional.of("The new store.url must answer and be this cluster's, since releases will wait for it: "
+                    + e.getMessage() + ".");
         }
     }
 }
