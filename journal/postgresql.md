@@ -4,6 +4,8 @@
 
 ## Decisions
 
+These are of 6.0.0. [A2806](bugs/A2806.md) and [A2300](bugs/A2300.md) have what has changed since.
+
 | Question | Chosen | Rejected, and why |
 |---|---|---|
 | Where the state is | One row in the database, locked by every transaction. Each step reads from the database what is left to do. | A lease for one exporter. It needs a timer, and a paused holder would still need this check. |

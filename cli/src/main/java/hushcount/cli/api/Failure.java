@@ -1,11 +1,13 @@
 package hushcount.cli.api;
 
+import hushcount.server.admin.Refusal;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Ends a command with a message for its user, and no stack trace. */
@@ -15,10 +17,14 @@ public final class Failure extends RuntimeException {
     private enum Kind {
         FINAL,
         OUTAGE,
+        BROKEN_ANSWER,
         MISUSE
     }
 
     private final Kind kind;
+
+    /** The problem's {@code type}, if the cluster has refused a request. */
+    private String type = "";
 
     public Failure(String message) {
         this(message, null, Kind.FINAL);
@@ -43,6 +49,11 @@ public final class Failure extends RuntimeException {
         return new Failure(cause == null ? message : message + ": " + describe(cause), cause, Kind.OUTAGE);
     }
 
+    /** An outage in the middle of an answer. */
+    static Failure brokenAnswer(String message, Throwable cause) {
+        return new Failure(message + ": " + describe(cause), cause, Kind.BROKEN_ANSWER);
+    }
+
     /** Something that waits. */
     public interface Wait<T> {
         T get() throws InterruptedException;
@@ -59,7 +70,20 @@ public final class Failure extends RuntimeException {
 
     /** Whether asking again later may succeed. */
     public boolean mayPass() {
-        return kind == Kind.OUTAGE;
+        return kind == Kind.OUTAGE || isBrokenAnswer();
+    }
+
+    boolean isBrokenAnswer() {
+        return kind == Kind.BROKEN_ANSWER;
+    }
+
+    Failure ofType(String problemType) {
+        type = problemType;
+        return this;
+    }
+
+    public boolean isRefusalFor(Refusal.Type... causes) {
+        return Stream.of(causes).anyMatch(cause -> cause.uri().equals(type));
     }
 
     public boolean isMisuse() {

@@ -7,6 +7,7 @@ import java.net.http.HttpResponse;
 import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.stream.Stream;
@@ -35,6 +36,13 @@ final class KnownNodes {
     /** The one that failed last comes last. */
     synchronized List<URI> inTurn() {
         return List.copyOf(inTurn);
+    }
+
+    /** All but the one that a request went to. */
+    synchronized List<URI> otherThan(URI request) {
+        return inTurn.stream()
+                .filter(node -> !Objects.equals(node.getAuthority(), request.getAuthority()))
+                .toList();
     }
 
     synchronized void passOver(URI node) {

@@ -18,7 +18,7 @@ import java.util.concurrent.TimeoutException;
 
 /** Tells a node that works on a slow request from a paused one, whose system still takes connections for it. */
 record PauseWatch(HttpClient http) {
-    private static final Duration BETWEEN_PROBES = Duration.ofSeconds(2);
+    static final Duration BETWEEN_PROBES = Duration.ofSeconds(2);
     private static final Duration FOR_PROBE = Duration.ofSeconds(5);
 
     /** Empty if the request was given up, as its node shows no life while one of the others does. */
@@ -36,7 +36,7 @@ record PauseWatch(HttpClient http) {
                 try {
                     return Optional.of(response.get(BETWEEN_PROBES.toNanos(), TimeUnit.NANOSECONDS));
                 } catch (TimeoutException slow) {
-                    if (!answers(request.uri()) && anyAnswers(others) && response.cancel(true)) {
+                    if (isPaused(request.uri(), others) && response.cancel(true)) {
                         return Optional.empty();
                     }
                 }
@@ -46,6 +46,11 @@ record PauseWatch(HttpClient http) {
         } finally {
             response.cancel(true);
         }
+    }
+
+    /** Without another node that answers, the fault may lie here, and waiting is all that can be done. */
+    boolean isPaused(URI node, List<URI> others) throws InterruptedException {
+        return !others.isEmpty() && !answers(node) && anyAnswers(others);
     }
 
     private boolean anyAnswers(List<URI> nodes) throws InterruptedException {

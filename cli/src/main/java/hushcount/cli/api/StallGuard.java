@@ -12,10 +12,17 @@ import java.util.concurrent.TimeoutException;
 
 /** Fails a read of a body that has gone silent. The JDK's HTTP client times a request only until its headers come. */
 final class StallGuard extends FilterInputStream {
-    private final Duration patience;
+    /** Asks whether the body's node shows no life, while another does. */
+    interface Probe {
+        boolean findsNodePaused() throws InterruptedException;
+    }
 
-    StallGuard(InputStream body, Duration patience) {
+    private final Duration patience;
+    private final Probe probe;
+
+    StallGuard(InputStream body, Duration patience, Probe probe) {
         super(body);
+        this.probe = probe;
         this.patience = patience;
     }
 
@@ -27,9 +34,7 @@ final class StallGuard extends FilterInputStream {
         FutureTask<Integer> read = new FutureTask<>(() -> in.read(into, from, most));
         Thread.startVirtualThread(read);
         try {
-            return read.get(patience.toNanos(), TimeUnit.NANOSECONDS);
-        } catch (TimeoutException e) {
-            throw new IOException("nothing came for " + patience.toSeconds() + " s", e);
+            return await(read);
         } catch (ExecutionException e) {
             throw new IOException(e.getCause());
         } catch (InterruptedException e) {
@@ -37,6 +42,22 @@ final class StallGuard extends FilterInputStream {
             throw new InterruptedIOException();
         } finally {
             read.cancel(true);
+        }
+    }
+
+    private int await(FutureTask<Integer> read) throws IOException, ExecutionException, InterruptedException {
+        Deadline deadline = Deadline.after(patience);
+        while (true) {
+            try {
+                return read.get(PauseWatch.BETWEEN_PROBES.toNanos(), TimeUnit.NANOSECONDS);
+            } catch (TimeoutException e) {
+                if (deadline.passed()) {
+                    throw new IOException("nothing came for " + patience.toSeconds() + " s", e);
+                }
+                if (probe.findsNodePaused() && !read.isDone()) {
+                    throw new IOException("the node has fallen silent", e);
+                }
+            }
         }
     }
 }

@@ -151,7 +151,7 @@ public final class ExportCommand implements Callable<Integer> {
                 throw Failure.misuse(
                         "--per needs --from, and takes no --minute, --every, --since, --follow or --kafka");
             }
-            write(periods.rows(api, keys, fromText, toText, format()));
+            write(api, periods.rows(api, keys, fromText, toText, format()));
             return 0;
         }
         to = toText == null ? null : Times.through(toText, ZoneOffset.UTC);
@@ -163,16 +163,17 @@ public final class ExportCommand implements Callable<Integer> {
         } else if (to != null || every != null) {
             throw Failure.misuse((to != null ? "--to" : "--every") + " needs --from");
         } else {
-            write(body -> download.since(since).copy(minute, body));
+            write(api, body -> download.since(since).copy(minute, body));
         }
         return 0;
     }
 
-    private void write(WholeFile.Content rows) throws IOException {
-        if (out == null) {
+    private void write(Api api, WholeFile.Content rows) throws IOException {
+        Path file = out;
+        if (file == null) {
             rows.writeTo(StandardOutput.STREAM);
         } else {
-            WholeFile.write(out, rows);
+            api.despiteBreaks(() -> WholeFile.write(file, rows));
         }
     }
 
@@ -214,8 +215,7 @@ public final class ExportCommand implements Callable<Integer> {
             throw Failure.misuse("a database takes only --key, --label, --from and --follow."
                     + " To copy fewer keys, use a token with a scope.");
         }
-        new PostgresExport(api, url, keys.key, labels, follow)
-                .run(from, () -> first(api), (first, sink) -> run(api, new ReleaseWalk(api, first, sink)));
+        new PostgresExport(api, url, keys.key, labels, follow).run(from);
     }
 
     private Instant first(Api api) {
@@ -235,7 +235,7 @@ public final class ExportCommand implements Callable<Integer> {
         if (to != null && to.truncatedTo(ChronoUnit.MINUTES).isAfter(latest)) {
             throw new Failure("the latest release is " + latest + ", before --to. Add --follow to wait for the rest.");
         }
-        walk.through(Objects.requireNonNullElse(to, latest));
+        api.despiteBreaks(() -> walk.through(Objects.requireNonNullElse(to, latest)));
     }
 
     private RowFormat format() {

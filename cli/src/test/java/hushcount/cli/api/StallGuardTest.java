@@ -13,7 +13,7 @@ class StallGuardTest {
     @Test
     void aBodyThatGoesSilentFailsAndDoesNotEnd() throws Exception {
         try (PipedOutputStream node = new PipedOutputStream();
-                InputStream body = new StallGuard(new PipedInputStream(node), Duration.ofMillis(50))) {
+                InputStream body = new StallGuard(new PipedInputStream(node), Duration.ofMillis(50), () -> false)) {
             node.write(new byte[] {1, 2});
             assertThat(body.readNBytes(2)).containsExactly(1, 2);
             assertThatIOException().isThrownBy(body::readAllBytes).withMessageContaining("nothing came");
