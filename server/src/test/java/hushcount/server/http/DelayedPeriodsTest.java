@@ -87,6 +87,23 @@ class DelayedPeriodsTest extends WithStagedNode {
     }
 
     @Test
+    void aBacklogThatComesHoursLaterMarksItsQuarterOfAnHour() throws Exception {
+        node.controller.lateness = Lateness.DAY;
+        node.controller.announce();
+        feed(US, 20_000, 0, 0);
+        int own = minute("2026-03-06T00:05:00Z");
+        int counted = minute("2026-03-06T04:50:00Z");
+        for (List<String> group : List.of(List.<String>of(), List.of(US))) {
+            node.counters.burst(counted, 60_000, Delays.sampleKey(group));
+            node.counters.burst(counted, 60_000, Delays.classKey(group, Delays.classOf(own, counted)));
+        }
+        String quarter = "/v1/series?per=15m&from=2026-03-06T00:00:00Z&to=2026-03-06T00:14:00Z&track=hit";
+
+        assertThat(marks(rows(quarter + "&region=US"))).isEqualTo("D");
+        assertThat(marks(rows(quarter + "&region=DE"))).isEqualTo("-");
+    }
+
+    @Test
     void aPeriodThatHoldsTheWholeOutageIsNotMarked() throws Exception {
         holdTheUs("2026-03-06T01:05:00Z", "2026-03-06T01:55:00Z");
         assertThat(marks(rows(HOURS + "&region=US"))).isEqualTo("------");

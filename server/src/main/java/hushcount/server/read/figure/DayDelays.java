@@ -3,6 +3,7 @@ package hushcount.server.read.figure;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Delays;
 import hushcount.privacy.KeyCodec;
+import hushcount.privacy.estimate.BacklogShare;
 import hushcount.privacy.estimate.DelayedEvents;
 import hushcount.privacy.estimate.DelayedEvents.Arrivals;
 import hushcount.privacy.estimate.DelayedEvents.Noisy;
@@ -75,9 +76,16 @@ final class DayDelays {
         Gains gains = gainsOf(period);
         Stream.of(gains.counted, gains.movedIn, gains.movedOut)
                 .flatMap(List::stream)
-                .flatMapToInt(gain -> IntStream.of(gain.after, gain.through))
+                .flatMapToInt(gain -> mayHoldABacklog(gain)
+                        ? IntStream.of(BacklogShare.edges(gain.after, gain.through))
+                        : IntStream.of(gain.after, gain.through))
                 .filter(minute -> minute >= release.firstOfDay())
                 .forEach(minute -> minutes.set(minute - midnight));
+    }
+
+    /** Whether only a part of it is wanted, although all of a backlog in it may be the period's. */
+    private boolean mayHoldABacklog(Gain gain) {
+        return gain.weight < 1 && gain.key >= FIRST_CLASS + usualClasses;
     }
 
     /** The day's newest. */
@@ -108,22 +116,27 @@ final class DayDelays {
         int first = period.firstMinute();
         int last = period.end().minute();
         return new Gains(
-                withinDay(Stream.of(new Gain(SAMPLE, first - 1, last, 1))),
-                withinDay(DelayedEvents.into(first, last, release.latenessMinutesOf(first - 1)).stream()
-                        .map(DayDelays::gainOf)),
-                withinDay(DelayedEvents.outOf(first, last, release.latenessMinutesOf(last)).stream()
-                        .map(DayDelays::gainOf)));
+                known(period, Stream.of(new Gain(SAMPLE, first - 1, last, 1))),
+                known(
+                        period,
+                        DelayedEvents.into(first, last, release.latenessMinutesOf(first - 1)).stream()
+                                .map(DayDelays::gainOf)),
+                known(
+                        period,
+                        DelayedEvents.outOf(first, last, release.latenessMinutesOf(last)).stream()
+                                .map(DayDelays::gainOf)));
     }
 
     private static Gain gainOf(Arrivals arrivals) {
         return new Gain(FIRST_CLASS + arrivals.delayClass(), arrivals.after(), arrivals.through(), arrivals.weight());
     }
 
-    private List<Gain> withinDay(Stream<Gain> gains) {
+    /** Their parts within this day, and up to the release that the period goes by. */
+    private List<Gain> known(Period period, Stream<Gain> gains) {
         return gains.map(gain -> new Gain(
                         gain.key,
                         Math.max(gain.after, release.firstOfDay() - 1),
-                        Math.min(gain.through, release.minute()),
+                        Math.min(gain.through, Math.min(release.minute(), period.delaysAsOf())),
                         gain.weight))
                 .filter(gain -> gain.through > gain.after && gain.key < keysPerGroup())
                 .toList();
@@ -174,8 +187,11 @@ final class DayDelays {
             Noisy sum = Noisy.ZERO;
             for (Gain gain : gains) {
                 if (usual == (gain.key < FIRST_CLASS + usualClasses)) {
-                    sum = sum.plus(gained(firstKey + gain.key, gain.after, gain.through)
-                            .times(gain.weight));
+                    BacklogShare.Gains ofKey = (after, through) -> gained(firstKey + gain.key, after, through);
+                    sum = sum.plus(
+                            mayHoldABacklog(gain)
+                                    ? BacklogShare.of(gain.after, gain.through, gain.weight, ofKey)
+                                    : ofKey.between(gain.after, gain.through).times(gain.weight));
                 }
             }
             return sum;
