@@ -70,9 +70,7 @@ final class NetworkTransport implements Transport, AutoCloseable {
                     return null;
                 });
         try {
-            RouteTable route = adoptRunOf(first.get());
-            follow(route);
-            return route;
+            return beginWith(first.get());
         } catch (ExecutionException e) {
             throw new IOException(
                     tries.stream()
@@ -81,6 +79,12 @@ final class NetworkTransport implements Transport, AutoCloseable {
                             .collect(Collectors.joining("; ")),
                     e.getCause());
         }
+    }
+
+    private synchronized RouteTable beginWith(HttpRoutes.Served first) {
+        greeting = new Greeting(greeting.token(), first.run());
+        follow(first.route());
+        return first.route();
     }
 
     @Override
@@ -104,7 +108,10 @@ final class NetworkTransport implements Transport, AutoCloseable {
                 : connection(asked.get((turn - round) % asked.size()))
                         .call(
                                 Ingest.ROUTE_METHOD,
-                                new ByteWriter().writeLong(known.version()).toByteArray(),
+                                new ByteWriter()
+                                        .writeLong(known.version())
+                                        .writeByte(RouteTable.FORMAT_WITH_RESCUE)
+                                        .toByteArray(),
                                 ROUTE_TIMEOUT)
                         .thenApply(other -> other.length == 0 ? known : RouteTable.decode(other));
     }

@@ -32,9 +32,11 @@ public record Greeting(String token, @Nullable String run) {
         return run == null ? token : token + BEFORE_RUN + run;
     }
 
-    /** A known run outlasts a halt, so that the producer can go on afterwards even if its proxy has died. */
+    /** A known run outlasts a halt, so that the producer can go on afterwards even if its proxy has died. A producer
+     * that was once served straight by a node needs no run, and takes none again: it would otherwise hang up at each turn of its URLs.
+     */
     public Greeting afterRouteOf(@Nullable String servingRun) {
-        return run != null && HALTED.equals(servingRun) ? this : new Greeting(token, servingRun);
+        return run == null || HALTED.equals(servingRun) ? this : new Greeting(token, servingRun);
     }
 
     /** It leaves the token out of logs. */

@@ -59,6 +59,18 @@ class AlbumListeningTest {
     }
 
     @Test
+    void onAPricedDayARollupsUpperEndsAllowForTheMainKeysPrices() {
+        Parameters priced = withRollup(4000, 50, "artist").priced(1.2);
+        List<Reading> sixth = new DayOfAlbums(priced.withVersions(new RuleVersions(3, 6)), 1).totals(MINUTES - 1);
+        List<Reading> now = new DayOfAlbums(priced, 1).totals(MINUTES - 1);
+
+        assertThat(now).zipSatisfy(sixth, (one, before) -> assertThat(one.estimate().value())
+                .isEqualTo(before.estimate().value()));
+        Estimate largest = sixth.get(DayOfAlbums.RELEASES).estimate();
+        assertThat(now.get(DayOfAlbums.RELEASES).estimate().high()).isGreaterThan(largest.high() + largest.value() / 20);
+    }
+
+    @Test
     void onlyAKeyOfManyTracksUnderALowCapIsWidened() {
         assertThat(AlbumListening.mostRatio(withRollup(400, 10, "region", "album_id"), 1))
                 .isEqualTo(3);
