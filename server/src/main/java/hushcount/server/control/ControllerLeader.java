@@ -12,6 +12,7 @@ import hushcount.server.control.orders.Fencing;
 import hushcount.server.control.orders.LeaseBook;
 import hushcount.server.control.orders.Maintenance;
 import hushcount.server.control.orders.OrderEnvelope;
+import hushcount.server.control.orders.Outages;
 import hushcount.server.control.orders.Protocol.Outcome;
 import hushcount.server.control.orders.Ruling;
 import hushcount.server.control.orders.StoreOrders;
@@ -45,8 +46,9 @@ import hushcount.server.control.status.ClockWatch;
 import hushcount.server.control.status.Diagnosis;
 import hushcount.server.control.status.ShrunkGroups;
 import hushcount.server.control.witness.MarkWait;
-import hushcount.server.control.witness.OutsideWitness;
 import hushcount.server.control.witness.StoreCheck;
+import hushcount.server.control.witness.StoreScouts;
+import hushcount.server.control.witness.Succession;
 import hushcount.server.counter.copy.DayOrigins;
 import hushcount.server.counter.query.CounterReader;
 import hushcount.server.peer.Peers;
@@ -85,7 +87,7 @@ final class ControllerLeader {
             CounterReader counters,
             KnownKeysDrafter drafter,
             LocalFiles files,
-            OutsideWitness store,
+            Succession.Witness store,
             MarkWait.Marker marker) {}
 
     private final Environment env;
@@ -100,10 +102,13 @@ final class ControllerLeader {
     private final CeilingGuard ceiling;
     private final WitnessedLog log;
     private final SaltGuard salts;
+    private final Succession succession;
     private final StoreCheck storeCheck;
     private final MarkWait markWait;
+    private final StoreScouts scouts;
     private final PlanningRounds planning;
     private final Punctuality punctuality;
+    private final Outages outages = new Outages();
     private @Nullable Double lastReleaseLagSeconds;
     private long handOverAtMillis;
     private int handOvers;
@@ -131,8 +136,10 @@ final class ControllerLeader {
                 new CataloguePlanner(env, office.files(), nodeReports),
                 state().progress().nextMinute());
         ceiling = new CeilingGuard(office.founding().genesis().ceiling());
-        storeCheck = new StoreCheck(env, office.store());
-        markWait = new MarkWait(env, office.marker());
+        succession = new Succession(office.store(), office.marker());
+        storeCheck = new StoreCheck(env, store -> succession.newestMinute(store, state().view()));
+        markWait = new MarkWait(env, succession::mark);
+        scouts = new StoreScouts(env, office.peers());
         salts = new SaltGuard(
                 env,
                 office.peers(),
@@ -161,10 +168,11 @@ final class ControllerLeader {
         log.commit(Fencing.lift(state(), office.leases()).filter(_ -> hasHeardAllThatRun()));
         log.commit(Fencing.reinstate(state(), nodeReports).filter(_ -> hasHeardAllThatRun()));
         OptionalLong now = now();
+        log.commit(outages.mark(state(), nodeReports, now, env.currentTimeMillis()));
         log.commit(expiry.observe(state(), lagMillis(now), steadyMillis()));
         sendMark();
         if (log.commit(Calendar.publish(state(), nodeReports)
-                .filter(_ -> markWait.waitsBecause(state().view()).isEmpty())
+                .filter(_ -> markWait.waitsBecause(state().view()).isEmpty() && !isReplaced())
                 .map(next -> expiry.review(state(), next)))) {
             punctuality.noteOnTime(steadyMillis());
             lastReleaseLagSeconds = Math.max(
@@ -176,6 +184,7 @@ final class ControllerLeader {
             punctuality.noteOnTime(steadyMillis());
         }
         agree();
+        handOverToOneOf(scouts.betterLeaders(state().view(), waitsForStore().isPresent()));
         log.commit(rises.next(state()));
         clockWatch.observe(state(), steadyMillis());
         log.commit(firstMinutes.correct(state(), steadyMillis()));
@@ -229,6 +238,8 @@ final class ControllerLeader {
         OptionalInt forgotten = markWait.follow(state().view());
         if (forgotten.isPresent()) {
             log.commit(Calendar.noticeRollback(state(), forgotten.getAsInt(), 0));
+        } else if (isReplaced()) {
+            log.commit(new StoreOrders(state(), nodeReports).haltAsReplaced());
         }
     }
 
@@ -273,7 +284,9 @@ final class ControllerLeader {
                 overdue()
                         ? waitsForStore()
                                 .filter(_ -> !state().progress().halted())
-                                .map(diagnosis::withheldForStore)
+                                .map(failure -> isReplaced()
+                                        ? diagnosis.withheldAsReplaced()
+                                        : diagnosis.withheldForStore(failure))
                                 .orElseGet(() -> diagnosis.withheld(salts.replacedSeed()))
                         : clockWatch.withheld(state(), steadyMillis()),
                 diagnosis.nodes(),
@@ -341,7 +354,15 @@ final class ControllerLeader {
 
     /** Present while a release waits for the object store, with the reason. */
     Optional<String> waitsForStore() {
-        return storeCheck.waitsBecause().or(() -> markWait.waitsBecause(state().view()));
+        return storeCheck
+                .waitsBecause()
+                .or(() -> markWait.waitsBecause(state().view()))
+                .or(() -> Optional.of(Succession.ReplacedException.REASON).filter(_ -> isReplaced()));
+    }
+
+    /** Whether the store has told this leader that the cluster has a successor, and the cluster has not halted for that. */
+    boolean isReplaced() {
+        return !state().progress().halted() && succession.hasReplaced(state().view());
     }
 
     void goOnWithoutStore() {
@@ -358,7 +379,7 @@ final class ControllerLeader {
     }
 
     private Optional<DayPlan> planOrHandOver(long nowMillis) {
-        Optional<DayPlan> plan = ceiling.admit(state(), () -> days.next(state(), nowMillis));
+        Optional<DayPlan> plan = ceiling.admit(state(), asked -> days.next(asked, nowMillis));
         owesPlan = plan.isEmpty() && !ceiling.withholds(state());
         if (owesPlan) {
             handOverToOneOf(days.betterPlanners(state()));

@@ -23,6 +23,7 @@ import hushcount.server.control.state.ControllerMachine;
 import hushcount.server.control.state.ControllerState;
 import hushcount.server.control.state.ViewPatch;
 import hushcount.server.control.witness.Generations;
+import hushcount.server.control.witness.Succession;
 import hushcount.server.control.witness.Witness;
 import hushcount.server.identity.Genesis;
 import hushcount.server.identity.NodeDirectory;
@@ -30,11 +31,13 @@ import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
 import hushcount.server.settings.Settings;
 import hushcount.server.settings.SettingsToml;
+import hushcount.server.settings.StoreAddress;
 import hushcount.server.store.Directories;
 import hushcount.server.view.Level;
 import hushcount.server.view.Placement;
 import hushcount.server.view.Progress;
 import hushcount.server.view.Roster;
+import hushcount.server.view.StoreWriter;
 import hushcount.server.view.TestClock;
 import hushcount.server.view.View;
 import java.io.IOException;
@@ -55,6 +58,8 @@ import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -83,6 +88,8 @@ class ControllerLeaderTest implements Peers {
     private CompletableFuture<Integer> storesMark = CompletableFuture.completedFuture(0);
     private final List<CompletableFuture<OptionalInt>> unansweredMarks = new ArrayList<>();
     private boolean storeIsSilent;
+    private boolean hasSuccessor;
+    private final Set<String> withStore = new HashSet<>();
     private ViewBoard board = new ViewBoard();
     private ControllerLeader leadership;
 
@@ -361,6 +368,80 @@ class ControllerLeaderTest implements Peers {
         assertThat(posted().accountedMinute()).isEqualTo(excused);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {6, 7})
+    void aReplacedClusterPublishesNothingUntilItTakesItsFolderBack(int level) throws Exception {
+        ControllerState state = replica.machine.state();
+        restartWith(state.withNext(state.topology().roster().with(Level.at(level))));
+        addStore();
+        storeIsSilent = true;
+        closeMinute();
+        assertThat(unansweredMarks.getLast().completeExceptionally(new Succession.ReplacedException()))
+                .isTrue();
+        closeMinute();
+        assertThat(posted().published()).isNull();
+        assertThat(posted().halted()).as("a hold that 6.0.0 cannot read").isEqualTo(level > 6);
+        assertThat(posted().halted() || leadership.isReplaced()).isTrue();
+
+        storeIsSilent = false;
+        order(new AdminRequest.TakeOverStore(1));
+        closeMinute();
+        assertThat(posted().published()).isNotNull();
+    }
+
+    @Test
+    void aLeaderThatCannotReachTheStoreHandsOverOnlyToANodeThatCan() throws Exception {
+        AtomicLong seconds = new AtomicLong();
+        env = (Environment) Proxy.newProxyInstance(
+                Environment.class.getClassLoader(),
+                new Class<?>[] {Environment.class},
+                (_, method, arguments) -> method.getName().equals("nanoTime")
+                        ? (Object) TimeUnit.SECONDS.toNanos(seconds.get())
+                        : method.invoke(Environment.SYSTEM, arguments));
+        restart();
+        addStore();
+        storeIsSilent = true;
+        for (; seconds.get() < 30; seconds.incrementAndGet()) {
+            report();
+        }
+        assertThat(replica.successors).as("while the store fails for all").isEmpty();
+
+        withStore.add("n3");
+        for (; seconds.get() < 45; seconds.incrementAndGet()) {
+            report();
+        }
+        assertThat(replica.successors).containsOnly("n3");
+    }
+
+    @Test
+    void aClusterThatReturnsTakesItsSuccessorsReleasesForNoRollback() throws Exception {
+        addStore();
+        closeMinute();
+        storesMark = CompletableFuture.completedFuture(FIRST_MINUTE + Minutes.PER_DAY);
+        hasSuccessor = true;
+        storeIsSilent = true;
+        restart();
+        closeMinute();
+        assertThat(posted().isHaltedOnlyBy(Progress.Hold.REPLACED)).isTrue();
+
+        hasSuccessor = false;
+        order(new AdminRequest.TakeOverStore(1));
+        closeMinute();
+        assertThat(posted().rolledBack()).as("once it has the folder back").isTrue();
+    }
+
+    private final class StagedStore implements Succession.Witness {
+        @Override
+        public CompletableFuture<Integer> newestMinute(StoreAddress store) {
+            return storesMark;
+        }
+
+        @Override
+        public CompletableFuture<Boolean> hasSuccessor(StoreAddress store, StoreWriter writer) {
+            return CompletableFuture.completedFuture(hasSuccessor);
+        }
+    }
+
     private CompletableFuture<OptionalInt> mark(View view) {
         if (storeIsSilent) {
             unansweredMarks.add(new CompletableFuture<>());
@@ -503,7 +584,7 @@ class ControllerLeaderTest implements Peers {
                         null,
                         null,
                         _ -> Optional.empty(),
-                        _ -> storesMark,
+                        new StagedStore(),
                         this::mark),
                 roster,
                 new NodeReports());
@@ -554,6 +635,11 @@ class ControllerLeaderTest implements Peers {
             return archivesAreWhole
                     ? CompletableFuture.completedFuture(Json.write(0))
                     : CompletableFuture.failedFuture(new IOException(node + " lacks the day's end"));
+        }
+        if (method == PeerMethod.TRY_STORE) {
+            return withStore.contains(node)
+                    ? CompletableFuture.completedFuture(new byte[0])
+                    : CompletableFuture.failedFuture(new IOException(node + " lacks the keys"));
         }
         if (method == PeerMethod.FENCE) {
             return CompletableFuture.completedFuture(new byte[0]);

@@ -24,7 +24,7 @@ public final class MarkWait {
     public interface Marker {
         /**
          * Marks the view's agreed release, unless the store has the mark of one that the view has forgotten. It then gives that one's
-         * minute. It must not block.
+         * minute. It must not block, and fails with {@link Succession.ReplacedException} in a cluster that must publish no more.
          */
         CompletableFuture<OptionalInt> mark(View view);
     }
