@@ -230,7 +230,11 @@ final class OperatorEndpoints {
     private void requireUnderCeiling(Settings settings) {
         try {
             if (ceiling != null) {
-                ceiling.check(settings);
+                ceiling.check(
+                        settings,
+                        releases.view().schedule().days().stream()
+                                .map(day -> day.spending().parameters())
+                                .toList());
             }
         } catch (IllegalArgumentException e) {
             throw new Refusal(400, e.getMessage() + ".");

@@ -1,11 +1,16 @@
 package hushcount.server.identity;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import hushcount.privacy.KeptShare;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.adaptive.Allowance;
+import hushcount.privacy.adaptive.PossiblePlans;
 import hushcount.server.settings.Settings;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalDouble;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,21 +64,46 @@ public record Ceiling(
                 : Optional.of(new Allowance(window.epsilon(), window.days(), delta));
     }
 
-    /** Throws {@link IllegalArgumentException} for settings above it. */
-    public void check(Settings settings) {
-        check("epsilon", settings.privacy().epsilon(), epsilon);
-        check("delta", settings.privacy().delta(), delta);
-        allowance().ifPresent(allowance -> check(settings.privacy(), allowance));
+    /** Whether one day may have that budget. Every release has checked this much, so stored settings can be held to it. */
+    public boolean allowsDay(Parameters day) {
+        return (epsilon == null || day.epsilon() <= epsilon) && (delta == null || day.delta() <= delta);
     }
 
-    /** Settings stay until they are changed, so they must fit on every day of a window. */
-    private void check(Parameters privacy, Allowance allowance) {
-        if (privacy.keys().stream().anyMatch(key -> !key.rule().kept().rows().isEmpty())) {
-            throw new IllegalArgumentException("rollups.kept cannot be used under the ceiling of " + window
-                    + ", since measuring a table spends a budget that the cluster cannot count");
+    /** Throws {@link IllegalArgumentException} for settings above it. */
+    public void check(Settings settings) {
+        check(settings, List.of());
+    }
+
+    /** The same for a cluster with days of these plans. A {@code kept} table that one of them has, as 6.0.0 allowed, spends nothing more. */
+    public void check(Settings settings, List<Parameters> planned) {
+        check("epsilon", settings.privacy().epsilon(), epsilon);
+        check("delta", settings.privacy().delta(), delta);
+        if (!keptTablesOf(planned).containsAll(keptTablesOf(List.of(settings.privacy())))) {
+            throw new IllegalArgumentException(
+                    "rollups.kept cannot be used under a ceiling, since measuring a table spends a budget that the cluster cannot count");
         }
-        if (!allowance.sustains(privacy)) {
-            OptionalDouble largest = allowance.largestEpsilonFor(privacy);
+        if (window != null) {
+            check(settings.possiblePlans(), window);
+        }
+    }
+
+    private static Set<KeptShare.Table> keptTablesOf(List<Parameters> days) {
+        return days.stream()
+                .flatMap(day -> day.keys().stream())
+                .map(key -> key.rule().kept())
+                .filter(table -> !table.rows().isEmpty())
+                .collect(Collectors.toSet());
+    }
+
+    /**
+     * Settings stay until they are changed, so they must fit on every day of a window. A total is stated at its days' own delta, where a
+     * smaller one gives a larger epsilon, so they must fit at that.
+     */
+    private static void check(PossiblePlans plans, Window window) {
+        Parameters privacy = plans.settings();
+        Allowance allowance = new Allowance(window.epsilon(), window.days(), privacy.delta());
+        if (!allowance.sustains(plans)) {
+            OptionalDouble largest = allowance.largestEpsilonFor(plans);
             throw new IllegalArgumentException(
                     "privacy.epsilon = %s a day is above the ceiling of %s, which is fixed when a cluster is created. %s"
                             .formatted(
