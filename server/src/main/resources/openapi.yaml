@@ -40,8 +40,8 @@ paths:
       summary: The cluster's id (role ingest)
       responses:
         "200":
-          description: For producers that keep a position for each cluster, as the Kafka connector does.
-          content: {application/json: {schema: {type: object, required: [cluster], properties: {cluster: {type: string}}}}}
+          description: For producers that keep a position for each cluster, as the Kafka connector does. The run tells a cluster from one that was restored from its backup.
+          content: {application/json: {schema: {type: object, required: [cluster, run], properties: {cluster: {type: string}, run: {type: string}}}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/ingest/clock:
     get:
@@ -369,9 +369,11 @@ paths:
   /v1/incidents:
     get:
       summary: The incidents that mark figures as incomplete (role analyst)
+      parameters:
+        - {name: key, in: query, description: "The fields of the one key that the reader copies, with commas between them.", schema: {type: string}}
       responses:
         "200":
-          description: A condition that names what the token may not see is left out.
+          description: Those that can mark a key within the token's scope. A condition that names what the token may not see is left out.
           content:
             application/json:
               schema:
@@ -387,6 +389,49 @@ paths:
                         first_minute: {$ref: "#/components/schemas/Time"}
                         last_minute: {$ref: "#/components/schemas/Time"}
                         where: {type: object, additionalProperties: {type: string}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/days:
+    get:
+      summary: How far each day is published, for a reader who keeps a copy (role analyst)
+      parameters:
+        - {name: from, in: query, description: The first date., schema: {type: string}}
+      responses:
+        "200":
+          description: The retained days that have a release, in order.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [cluster, sees_ahead, expired_through, in_doubt, days]
+                additionalProperties: false
+                properties:
+                  cluster: {description: Its id., type: string}
+                  sees_ahead: {description: Whether no embargo binds the token., type: boolean}
+                  expired_through: {description: The last date that is past the retention., type: [string, "null"]}
+                  in_doubt: {description: The newest date of which a restore may yet bring back releases., type: [string, "null"]}
+                  days:
+                    type: array
+                    items:
+                      type: object
+                      required: [first_minute, last_minute, ended, given_up, keys]
+                      additionalProperties: false
+                      properties:
+                        first_minute: {$ref: "#/components/schemas/Time"}
+                        last_minute: {$ref: "#/components/schemas/Time"}
+                        ended: {description: False while the day is open or in doubt., type: boolean}
+                        given_up: {description: "Whether a part of the day is lost, so that it cannot be read whole.", type: boolean}
+                        keys:
+                          description: The main key and then the rollups, without the watch list.
+                          type: array
+                          items:
+                            type: object
+                            required: [fields, minutes_per_release, from_catalogue, filtered_by]
+                            additionalProperties: false
+                            properties:
+                              fields: {type: array, items: {type: string}}
+                              minutes_per_release: {type: integer}
+                              from_catalogue: {type: boolean}
+                              filtered_by: {type: array, items: {type: string}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/catalogue/records:
     get:
@@ -453,7 +498,7 @@ paths:
           application/x-ndjson: {}
           application/json:
             schema: {type: [array, object]}
-            example: {track: b-side, title: Velvet Highway, artist: Low Tide}
+            example: {track: b-side, title: Velvet Highway, artist: Low Tide, released: "2024"}
       responses:
         "200": {$ref: "#/components/responses/Catalogue"}
         default: {$ref: "#/components/responses/Problem"}

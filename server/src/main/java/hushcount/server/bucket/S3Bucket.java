@@ -74,7 +74,8 @@ public final class S3Bucket implements Bucket {
                 .overrideConfiguration(
                         own -> own.defaultProfileFile(ProfileFile.aggregator().build())
                                 .apiCallTimeout(FOR_REQUEST)
-                                .addExecutionInterceptor(new GoogleGenerations()))
+                                .addExecutionInterceptor(new GoogleGenerations())
+                                .addExecutionInterceptor(new WholeListings()))
                 // Many stores know neither Amazon's newer checksums nor its chunks. All check an MD5.
                 .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
                 .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)

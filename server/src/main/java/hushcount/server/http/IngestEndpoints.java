@@ -44,10 +44,7 @@ final class IngestEndpoints {
     List<Route> routes() {
         return List.of(
                 Route.post("/v1/events", RequestClass.INGEST, this::events),
-                Route.get(
-                        "/v1/ingest/cluster",
-                        RequestClass.INGEST,
-                        exchange -> exchange.reply().json(Map.of("cluster", ingest.clusterId()))),
+                Route.get("/v1/ingest/cluster", RequestClass.INGEST, this::identify),
                 Route.get(
                         AcceptedTimes.HTTP_PATH,
                         RequestClass.INGEST,
@@ -59,6 +56,10 @@ final class IngestEndpoints {
                         RequestClass.INGEST,
                         exchange -> exchange.reply().json(ingest.plannedFields())),
                 Route.get(RouteTable.HTTP_PATH, RequestClass.INGEST, this::route));
+    }
+
+    private void identify(Exchange exchange) {
+        exchange.reply().json(Map.of("cluster", ingest.clusterId(), "run", OtherNodes.runOf(ingest.view())));
     }
 
     private void route(Exchange exchange) {

@@ -69,10 +69,7 @@ final class ReadEndpoints {
     }
 
     List<Route> routes() {
-        CopyEndpoints copies = new CopyEndpoints(releases, access);
         return List.of(
-                Route.get("/v1/catalogue/records", RequestClass.READ, copies::records),
-                Route.get("/v1/incidents", RequestClass.READ, copies::incidents),
                 Route.get("/v1/releases/latest", RequestClass.READ, this::latest),
                 Route.get("/v1/releases/{minute}/counts", RequestClass.READ, this::download),
                 Route.get("/v1/counts", RequestClass.READ, this::lookUpOne),

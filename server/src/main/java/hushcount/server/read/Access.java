@@ -16,6 +16,7 @@ import hushcount.server.read.release.Room;
 import hushcount.server.read.release.Stop;
 import hushcount.server.store.LruCache;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -89,11 +90,20 @@ public final class Access {
 
     /** The embargo goes by the cluster's time, which neither this node's clock nor the request can move ahead. */
     private Scope scopeOf(Token token) {
+        return new Scope(token.grant().where(), seesAhead(token) ? "" : WatchList.timeOf(releases.embargoMinute()));
+    }
+
+    /** A label's token sees only that label's records, so those are its own. */
+    public static boolean seesAhead(Token token) {
         Grant grant = token.grant();
-        // A label's token sees only that label's records, so those are its own.
-        boolean seesAhead = token.role() == Role.OPERATOR
+        return token.role() == Role.OPERATOR
                 || grant.seesAhead() != null
                 || grant.where().containsKey("label");
-        return new Scope(grant.where(), seesAhead ? "" : WatchList.timeOf(releases.embargoMinute()));
+    }
+
+    /** For working out a person's scope, so it is bound by none. */
+    public boolean isInCatalogue(String column, String name) {
+        Catalogue whole = catalogues.current();
+        return whole.columns().contains(column) && whole.hasRowWith(Map.of(), Map.of(column, name));
     }
 }

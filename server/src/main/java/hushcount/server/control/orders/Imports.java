@@ -94,7 +94,7 @@ record Imports(ControllerState state) {
         int firstLeftOut = Minutes.of(liveFromMillis());
         int last = Minutes.lastOf(day.number());
         if (firstLeftOut <= last) {
-            next = new Incidents(next).restore(List.of(new Incident(firstLeftOut, last, Map.of())));
+            next = new Incidents(next).note(new Incident(firstLeftOut, last, Map.of()));
         }
         return new Decision(next, "import " + Minutes.formatDay(day.number()), Map.of("staged", 0));
     }

@@ -126,7 +126,8 @@ public final class Releases {
         }
         if (newest == null) {
             throw new Refusal(
-                    404, "Nothing is published yet. The first release comes once the cluster's first minute is over.");
+                    Refusal.Type.NOT_PUBLISHED_YET,
+                    "Nothing is published yet. The first release comes once the cluster's first minute is over.");
         }
         return in(view, newest.minute());
     }
@@ -155,10 +156,11 @@ public final class Releases {
 
     public static Refusal refusal(Unreadable why, String subject) {
         return switch (why) {
-            case NOT_YET -> new Refusal(404, subject + " is not published yet.");
-            case NEVER -> new Refusal(404, subject + " is before the cluster was created.");
-            case ABANDONED -> new Refusal(404, subject + " has no release: it was abandoned or lost.");
-            case PAST_RETENTION -> new Refusal(410, subject + " is past the retention.");
+            case NOT_YET -> new Refusal(Refusal.Type.NOT_PUBLISHED_YET, subject + " is not published yet.");
+            case NEVER -> new Refusal(Refusal.Type.BEFORE_THE_CLUSTER, subject + " is before the cluster was created.");
+            case ABANDONED ->
+                new Refusal(Refusal.Type.NO_RELEASE, subject + " has no release: it was abandoned or lost.");
+            case PAST_RETENTION -> new Refusal(Refusal.Type.PAST_RETENTION, subject + " is past the retention.");
             case UNKNOWN -> new Refusal(503, UNSURE);
         };
     }

@@ -52,12 +52,12 @@ class ControllerBackupTest {
     private boolean awaitsStore;
 
     @Test
-    void incidentsComeBack() {
+    void anIncidentThatTheClusterHasForgottenComesBack() {
         Incident incident = new Incident(100, 200, Map.of());
         cluster.order(new AdminRequest.AddIncident(incident));
         ControllerBackup backup = backUp();
-        cluster.order(new AdminRequest.RemoveIncident(incident));
 
+        recreateAtNoonOf(4);
         restore(backup);
         assertThat(cluster.state.schedule().incidents()).containsExactly(incident);
     }
