@@ -46,7 +46,8 @@ def main(track: str, since: str | None = None) -> None:
         ids = [other for other in ids_of(track) if other != track]
         if ids:
             sys.exit(f'"{track}" is a title. Give its id: {", ".join(ids)}')
-        sys.exit(f"The track has no rate. {rate['withheld']} A misspelt id reads like a track that nobody plays.")
+        hint = "" if rate["delayed"] or rate["incomplete"] else " A misspelt id reads like a track that nobody plays."
+        sys.exit(f"The track has no rate. {rate['withheld']}{hint}")
     print(f"{rate['ratio']:.1%} skipped, {rate['ratio_low']:.1%} to {rate['ratio_high']:.1%}")
 
 

@@ -5,6 +5,8 @@
 --
 -- Different keys and different UTC days have independent noise. Two periods that meet within a UTC day share some, so a group that
 -- holds such periods is refused: export the longer period instead. A group must not hold the same key and period twice.
+--
+-- Quote `figure`, `low`, `high` and `quality`, which allow for lost events and hidden keys, and check `missing_minutes`.
 
 CREATE OR REPLACE MACRO hushcount_z() AS 1.959963984540054::DOUBLE;
 CREATE OR REPLACE MACRO hushcount_clamp(x, low, high) AS least(greatest(x, low), high);
@@ -27,6 +29,10 @@ CREATE OR REPLACE MACRO hushcount_terms(r) AS {
     guess: bool_or(r.part_guess),
     withholds_guess: bool_or(r.part_withholds_guess),
     delayed: bool_or(r.delayed),
+    incomplete: bool_or(r.change_incomplete),
+    listed_only: bool_or(r.listed_only),
+    missing_minutes: coalesce(list_sum(list_transform(
+        list(DISTINCT {since: r.change_since, missing: r.missing_minutes}), lambda period: period.missing)), 0)::BIGINT,
     shares_noise: max(epoch(r.change_since)) FILTER (epoch(r.change_since) % 86400 <> 86340) > min(epoch(r.change_since))
 };
 
@@ -60,14 +66,38 @@ CREATE OR REPLACE MACRO hushcount_columns(t, reach, down, saturated) AS {
         WHEN t.is_unbounded THEN least(t.value, t.count - reach)
         ELSE t.value - hushcount_reach_down(t, down) END,
     change_estimate_high: CASE WHEN NOT saturated THEN t.value + hushcount_reach_up(t, hushcount_z() * sqrt(t.upper_variance)) END,
-    delayed: t.delayed
+    delayed: t.delayed,
+    change_incomplete: t.incomplete,
+    listed_only: t.listed_only,
+    missing_minutes: t.missing_minutes
 };
+
+-- What a table of `get` shows of those columns: one figure, the ends that hold for all of its events, and a word for its quality.
+CREATE OR REPLACE MACRO hushcount_graded(c, figure, low, high) AS struct_insert(c,
+    figure := figure,
+    low := CASE WHEN c.delayed AND c.change_incomplete THEN NULL WHEN high IS NULL AND low < 0 THEN 0 ELSE low END,
+    high := high,
+    quality := CASE
+        WHEN figure IS NULL THEN 'unknown'
+        WHEN c.delayed AND c.change_incomplete THEN 'delayed and incomplete'
+        WHEN c.change_incomplete THEN 'incomplete'
+        WHEN c.delayed THEN 'delayed'
+        WHEN low <= 0 THEN 'noise'
+        WHEN high IS NULL THEN 'at least'
+        WHEN greatest(high - figure, figure - low) / figure <= 0.1 THEN 'good'
+        WHEN greatest(high - figure, figure - low) / figure <= 0.3 THEN 'fair'
+        ELSE 'rough' END);
+
+CREATE OR REPLACE MACRO hushcount_answer(c) AS hushcount_graded(c,
+    if(c.change_estimate_high IS NULL, c.change, c.change_estimate),
+    if(c.change_estimate_high IS NULL, c.change_low, c.change_estimate_low),
+    if(c.change_incomplete OR c.listed_only, NULL, c.change_estimate_high));
 
 -- A macro's argument is copied into each place that uses it. The lambdas give the large ones a name instead.
 CREATE OR REPLACE MACRO hushcount_sum(r) AS list_transform([hushcount_terms(r)], lambda t:
     CASE WHEN t.shares_noise THEN error('periods that meet within a UTC day share noise: group by minute, or export a longer period')
-    ELSE list_transform([hushcount_most_down(t, greatest(t.bias_down, t.early))], lambda down: hushcount_columns(
+    ELSE list_transform(list_transform([hushcount_most_down(t, greatest(t.bias_down, t.early))], lambda down: hushcount_columns(
         t,
         ceil(hushcount_z() * sqrt(t.count_variance + if(t.roundings < 2, 0, least(t.roundings / 12, t.count_variance))) - 0.5)::BIGINT,
         down,
-        hushcount_saturated(t, down, greatest(1, abs(t.value)))))[1] END)[1];
+        hushcount_saturated(t, down, greatest(1, abs(t.value))))), lambda c: hushcount_answer(c))[1] END)[1];

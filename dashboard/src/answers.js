@@ -15,7 +15,9 @@ const MEANINGS = {
     "It leaves out events that the caps refused, or those of unlisted keys, so quote the interval's lower end.",
   noise: "Noise alone could give this figure.",
   delayed: "Many events arrived late and count in another period than their own, so a rise or fall may be the feed's.",
-  incomplete: "Events of this time were lost on their way, so the truth is higher by an unknown amount.",
+  incomplete: "An unknown number of this time's events were lost on their way.",
+  "delayed and incomplete":
+    "Some events were lost and others count in another period than their own, so the truth may be higher or lower.",
 };
 
 /**
@@ -30,6 +32,10 @@ export function answerOf(row, column) {
   const figure = estimateOf(row, column) ?? count;
   const { value, low, high } = figure;
   const incomplete = column === "change" ? row?.change_incomplete : row?.incomplete;
+  const delayed = column === "change" && row?.delayed;
+  // A backlog that moved in can outweigh the loss, so not even the lower end holds.
+  if (incomplete && delayed)
+    return { value, low: undefined, high: undefined, interval: "", quality: "delayed and incomplete" };
   const unbounded = incomplete || isSaturated(row, column) || isUnmeasured(row, column) || row?.listed_only;
   // The mark is about one key's total today. A longer period has its own interval to go by.
   const unconfirmed = row?.unconfirmed && column === "count";
@@ -37,7 +43,7 @@ export function answerOf(row, column) {
   /** @type {[unknown, Quality][]} */
   const grades = [
     [incomplete, "incomplete"],
-    [column === "change" && row?.delayed, "delayed"],
+    [delayed, "delayed"],
     [unconfirmed || !standsClear(figure), "noise"],
     [unbounded, "at least"],
     [reach <= GOOD_WITHIN, "good"],
@@ -68,7 +74,7 @@ export const answerAsDrawn = (row, column, estimated) =>
 export const qualityOf = ({ quality }) =>
   el(
     "span",
-    { className: `quality ${quality.replace(" ", "-")}`, title: MEANINGS[quality] },
+    { className: `quality ${quality.replaceAll(" ", "-")}`, title: MEANINGS[quality] },
     quality === "noise" ? "Cannot be told from zero" : quality,
   );
 
@@ -76,4 +82,8 @@ export const qualityOf = ({ quality }) =>
  * Whether the figure says little by itself.
  * @param {Answer} answer
  */
-export const isDoubtful = ({ quality }) => ["noise", "delayed", "incomplete"].includes(quality);
+export const isDoubtful = ({ quality }) =>
+  ["noise", "delayed", "incomplete", "delayed and incomplete"].includes(quality);
+
+/** @param {Answer | undefined} answer */
+export const isDelayed = (answer) => answer?.quality.startsWith("delayed") ?? false;

@@ -1,3 +1,4 @@
+import { NO_ESTIMATES } from "./figures.js";
 import { credential } from "./session.js";
 
 const PATIENCE_MILLIS = 10_000;
@@ -5,7 +6,6 @@ const PATIENCE_MILLIS = 10_000;
 const READ_MILLIS = 30_000;
 const MOST_TRIES = 10;
 const MOST_REMEMBERED = 40;
-const NO_ESTIMATES = { estimate: null, saturated: false, change_estimate: null, change_saturated: false };
 
 export const NO_ANSWER = "This node does not answer.";
 

@@ -1,4 +1,4 @@
-import { qualityOf } from "./answers.js";
+import { isDelayed, qualityOf } from "./answers.js";
 import { byId, el, fill, say } from "./dom.js";
 import { formatNumber, standsClear } from "./figures.js";
 import { BAR_REACH_MINUTES, columnsOf, isMidHour } from "./columns.js";
@@ -204,7 +204,7 @@ export function showChart(dayPoints, hourly) {
     : "Count after caps";
   say("legend-line", quantity);
   say("legend-bar", quantity);
-  byId("legend-delayed").hidden = points.every(({ answer }) => answer?.quality !== "delayed");
+  byId("legend-delayed").hidden = !points.some(({ answer }) => isDelayed(answer));
   byId("legend-gap").hidden = !points.some(isGap);
   byId("legend-unfinished").hidden = points.every((point) => !point.unfinished);
   byId("legend-yesterday").hidden = points.every((point) => !point.yesterday);

@@ -1,4 +1,5 @@
 // Lays a day's points out as the chart's columns. uPlot joins a line across undefined, and breaks it at null.
+import { isDelayed } from "./answers.js";
 import { standsClear, Z_95 } from "./figures.js";
 import { HOUR } from "./time.js";
 
@@ -32,7 +33,7 @@ export function columnsOf(points, hourly) {
   const bars = (wanted) =>
     points.map(({ today, answer, unfinished }, minute) => {
       if (!today || unfinished || !inBar(minute)) return null;
-      const kind = answer?.quality === "delayed" ? "delayed" : standsClear(today) ? "tinted" : "grey";
+      const kind = isDelayed(answer) ? "delayed" : standsClear(today) ? "tinted" : "grey";
       return kind === wanted ? Math.max(0, today.value) : null;
     });
   /** @param {Point} point */

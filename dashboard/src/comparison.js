@@ -1,5 +1,14 @@
 // Sets a day against the one before it.
-import { estimateOf, figureOf, formatNumber, isSaturated, LEAST_SHARE, standsClear, Z_95 } from "./figures.js";
+import {
+  estimateOf,
+  figureOf,
+  formatNumber,
+  isSaturated,
+  isUnmeasured,
+  LEAST_SHARE,
+  standsClear,
+  Z_95,
+} from "./figures.js";
 import { DAY, formatLength, formatMinute } from "./time.js";
 
 /** A percentage of a smaller count would be mostly noise. */
@@ -40,14 +49,17 @@ export function dayBefore(before, column, estimated) {
 
 /**
  * Two days' running totals. The caps may refuse more on one of them, so estimates are compared where both have them.
- * There is no comparison with a saturated estimate, with a day that began late, or while either feed was behind or lost events.
+ * There is no comparison of events that lack an estimate or some keys, with a day that began late, or while either feed was behind or lost events.
  * @param {Row | undefined} today
  * @param {Row | undefined} before
  */
 export function compareDays(today, before) {
   if (
     before?.missing_minutes ||
-    [today, before].some((row) => row?.delayed || row?.incomplete || isSaturated(row, "count"))
+    [today, before].some(
+      (row) =>
+        row?.delayed || row?.incomplete || row?.listed_only || isSaturated(row, "count") || isUnmeasured(row, "count"),
+    )
   )
     return undefined;
   const [now, then] = [today, before].map((row) => estimateOf(row, "count"));

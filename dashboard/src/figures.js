@@ -1,6 +1,8 @@
 export const Z_95 = 1.96;
 /** Shares come in whole percent. */
 export const LEAST_SHARE = 0.005;
+/** In a row of listeners, in place of its estimates of events. */
+export const NO_ESTIMATES = { estimate: null, saturated: false, change_estimate: null, change_saturated: false };
 
 /** @param {number} value */
 export const formatNumber = (value) => Math.round(value).toLocaleString("en").replace("-", "−");

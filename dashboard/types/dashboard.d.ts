@@ -41,12 +41,13 @@ interface Estimate extends Figure {
   refusedShare: number;
 }
 
-type Quality = "good" | "fair" | "rough" | "at least" | "noise" | "delayed" | "incomplete";
+type Quality = "good" | "fair" | "rough" | "at least" | "noise" | "delayed" | "incomplete" | "delayed and incomplete";
 
 /** What a reader is told of a row. */
 interface Answer {
   value: number;
-  low: number;
+  /** None if it has neither end. */
+  low: number | undefined;
   /** None if the interval has no upper end. */
   high: number | undefined;
   interval: string;

@@ -12,3 +12,7 @@ A counter that is late or cut off asks all copies of every ledger, so each backl
 **What is left.** The pieces are smaller, but nothing bounds their sum over all links. No node died in one later run, with a zone's return and three minutes of overload.
 
 **Test.** `HeldCreditsTest`, `FeedServerTest.aPatientAskGetsOnlyTheStartOfABacklog`.
+
+**In 7.0.0** their sum is bounded. A stream has one answer at a time on its way or waiting to be counted, and each credit says how long that may be: the receiver's share of the heap, divided by its streams.
+An answer still has one chunk's slice at least. The number travels in bits that 6.0.0 passes over. With a heap of 1 GiB it is under 2 MiB from 65 ledger shards on. No large cluster has run with it.
+The test is `FeedServerTest.theAnswersOfAllLedgersTogetherFitTheReceiversHeap`.

@@ -1,4 +1,4 @@
-# H304: ledgers acknowledge more keys than stalled counters can hold (open)
+# H304: ledgers acknowledge more keys than stalled counters can hold
 
 **Found by** a model that tested 4.0.0, and had not written it.
 
@@ -6,6 +6,10 @@
 
 **Cause.** Intake stops when the counters' memory is full, but stalled counters take in no keys, so nothing bounds those that wait in the outboxes.
 
-**Not attempted.** Counting every waiting row as a new key would stop intake in most outages, since rows far outnumber keys. Letting the counters' tables spill to disk looks better.
+**Fix, in 7.0.0.** While two copies of a counter shard are down, loading or behind the releases, the ledgers may make only so many more rows as would fit if each were a new key. [H2601](H2601.md) has the mechanism. `status` says when that stops events.
 
-**Test.** `LedgerServiceTest` has an expected failure for the counters' side.
+**Cost.** Rows far outnumber keys, so at a peak this stops intake within a minute or two of losing two such nodes, where it went on until the disks were full.
+
+**Left.** Counters that run but wait, for a store or a stuck ledger, set no limit, since that would end intake minutes into every outage of the store. By reading, a long wait can still overfill them. Nobody has shown that. Letting their tables spill to disk would mend it.
+
+**Test.** `LedgerServiceTest.noMoreKeysAreAcknowledgedThanAbsentCountersHaveRoomForAndMinutesStillClose`. It replaces an expected failure that had no ledger, and that only spilling could have passed.

@@ -15,3 +15,5 @@ to it, one node has failed.
 **Cost.** Ingest rides out 20 to 30 s without a controller, and no longer any time. The two orders may wait 35 s. Each batch reads the clock twice more.
 
 **Tests.** `LedgerServiceTest.givesNoVerdictWhileItsViewIsTooOldToShowThatTheShardIsStillItsOwn`, `WritingOffTest`.
+
+**In 7.0.0,** with a store, such a majority halts at its first release after the survivor's `take-over-store`, which is the last step of `recover` ([N2504](N2504.md)). Without a store nothing has changed.

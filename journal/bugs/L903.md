@@ -10,6 +10,6 @@
 
 **Rejected.** Comparing one listing of both folders needs the former store, which may be the reason for the move.
 
-**What is left.** Pieces are checked by name and size. One that the copying tool has damaged shows only when it is read.
+**In 7.0.0** the search also reads every piece of those days, since one that the copying tool had damaged passed by its name and size. That costs one download of all the days that have left the nodes. The leader remembers which were sound, so the order can be repeated until it is done.
 
 **Tests.** `StoreOrdersTest.anotherStoreMustHaveADayUntilTheNodesHaveReportedItBack`, and `StoreCareTest.anotherFolderMustHaveTheDaysThatHaveLeftTheNodes`, which leaves out each piece in turn.

@@ -38,3 +38,6 @@ Forcing it would cut off every node that was put back with the old file. A node 
 
 **Why nodes' certificates get no marks.** After a rollback the member itself holds the revoked key again, so to refuse the thief is to refuse the member. Only `restore` can give it another, since no node has the authority's key.
 With two of three first nodes replaced, marks would leave no majority, and so no cluster to restore into.
+
+**In 7.0.0** a cluster that has halted for a rollback or for copies serves no read to any token, and takes only a recovery's orders ([L2505](L2505.md)). That costs all reads until the halt ends, also after a mere move of all folders.
+Certificates, a join secret in use, and operators' tokens for those orders still work until the restore. `EndedAccessTest.noTokenReadsWhileARollbackMayHaveUndoneItsRevocation` is the test.

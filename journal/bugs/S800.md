@@ -17,3 +17,6 @@ minutes or until the halt ends. The nonce is only in memory, so a copy or a rehe
 only nodes that have seen the proof still take it, and the command may have to be run again. `Hushcount-File-Key` is one backup file's key, and opens that file for good.
 
 **Tests.** `OwnersDeskTest`, `RecoverIT`.
+
+**In 7.0.0** a proof serves one request. The leader forgets its nonce at the first use, no node remembers a proof, and the commands sign a new challenge for each try. That costs one more request each, and the commands of 6.0.0 can no longer use the key in place of a token.
+A proof whose request never arrived stays good for one request, until the next is used. `Hushcount-File-Key` is as it was. `OwnersDeskTest.aNonceServesOneRequest` and `RecoverIT` test it.

@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * Without TLS it listens on loopback only.
  */
 public final class RpcServer implements AutoCloseable {
+    /** Unanswered requests may take this part of the heap. */
+    public static final int HEAP_DIVISOR = 8;
+
     private static final int MAX_STRANGERS = 1024;
     private static final int MAX_CONNECTIONS = 8192;
     private static final System.Logger LOG = System.getLogger(RpcServer.class.getName());
@@ -40,8 +43,8 @@ public final class RpcServer implements AutoCloseable {
     private final Map<Integer, RpcHandler.WithToken> handlers = new ConcurrentHashMap<>();
     private final Set<Link> links = ConcurrentHashMap.newKeySet();
     private final ArrayDeque<Link> strangers = new ArrayDeque<>();
-    private final Semaphore requestBytes = new Semaphore((int)
-            Bounds.clamp(Runtime.getRuntime().maxMemory() / 8, RpcConnection.MAX_MESSAGE_BYTES, Integer.MAX_VALUE));
+    private final Semaphore requestBytes = new Semaphore((int) Bounds.clamp(
+            Runtime.getRuntime().maxMemory() / HEAP_DIVISOR, RpcConnection.MAX_MESSAGE_BYTES, Integer.MAX_VALUE));
     private final Thread acceptor;
     private volatile BiConsumer<String, String> onIncompatible = (token, reason) -> {};
 

@@ -9,7 +9,7 @@ package hushcount.privacy;
  */
 public record RuleVersions(int capRule, int estimator) {
     private static final int NEWEST_CAP_RULE = 3;
-    private static final int NEWEST_ESTIMATOR = 6;
+    private static final int NEWEST_ESTIMATOR = 7;
 
     /** The rules of a plan that names none. */
     public static final RuleVersions FIRST = new RuleVersions(1, 1);
@@ -101,9 +101,9 @@ public record RuleVersions(int capRule, int estimator) {
         return estimator >= 6;
     }
 
-    /** Days of the first five estimators may run on nodes of 5.0.0, so their prices stay within what that release chose. */
-    public boolean allowsStrongPrices() {
-        return estimator >= 6;
+    /** The first six estimators take a priced key's listeners to be refused no more often than others. */
+    public boolean allowsForPrices() {
+        return estimator >= 7;
     }
 
     /** Under the first cap rule, ledgers remember all of a listener's day, whatever the caps. */

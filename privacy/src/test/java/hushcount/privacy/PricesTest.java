@@ -36,7 +36,7 @@ class PricesTest {
     }
 
     private static long zipf(int track) {
-        return 30_000_000 / (track + 1);
+        return 15_000_000 / (track + 1);
     }
 
     private static PriceChooser.Choice choose(Parameters day, IntToLongFunction counts, double events) {
@@ -79,26 +79,33 @@ class PricesTest {
         Prices prices = choice.prices();
 
         assertThat(prices.stepOf(key(10))).as("a giant").isZero();
-        assertThat(prices.stepOf(key(4000))).isPositive().isLessThan(prices.stepOf(key(19_000)));
+        assertThat(prices.stepOf(key(4000))).isPositive();
         double surcharges = IntStream.range(0, LISTED)
                 .mapToDouble(track -> (double) zipf(track) * (Prices.priceOf(prices.stepOf(key(track))) - 1))
                 .sum();
         assertThat(choice.meanPrice())
                 .isCloseTo(1 + surcharges / EVENTS, within(0.01))
-                .isBetween(1.3, 2.0);
+                .isBetween(1.05, 1.3);
     }
 
     @Test
-    void pricesStayMildForHeavyListenersAndWhileNodesOfRelease5MayRun() {
-        Parameters heavy = UNPRICED.withCaps(
-                new Caps(600, 6, 0, Repeats.EXACT, UNPRICED.caps().selfSetting()));
-        for (Parameters day : List.of(heavy, UNPRICED.withVersions(new RuleVersions(3, 5)))) {
-            PriceChooser.Choice choice = choose(day, PricesTest::zipf, EVENTS);
+    void noPriceIsOverTwoOrLeavesAListenerLessThanTheLeastPointsBuy() {
+        int pricedDays = 0;
+        for (int points : new int[] {48, 60, 68, 95, 96, 240, 600, 16_000}) {
+            Parameters day = UNPRICED.withCaps(
+                    new Caps(points, 6, 0, Repeats.EXACT, UNPRICED.caps().selfSetting()));
+            Prices prices = choose(day, track -> Math.round((double) zipf(track) * Math.sqrt(points / 2400.0)), EVENTS)
+                    .prices();
 
-            assertThat(choice.meanPrice()).isBetween(1.1, 1.3);
-            assertThat(IntStream.range(0, LISTED))
-                    .allMatch(track -> choice.prices().stepOf(key(track)) <= 10);
+            assertThat(IntStream.range(0, LISTED)
+                            .mapToDouble(track -> Prices.priceOf(prices.stepOf(key(track))))
+                            .max()
+                            .orElseThrow())
+                    .as("at %d points", points)
+                    .isLessThanOrEqualTo(Math.min(2, points / 48.0));
+            pricedDays += prices.isEmpty() ? 0 : 1;
         }
+        assertThat(pricedDays).isGreaterThan(3);
     }
 
     @Test

@@ -204,6 +204,8 @@ final class Analyst {
     /** Checks them, and leaves the values, which must never change. */
     private void takeMarksOut(Question question, Answer answer) {
         for (int row = 0; row < answer.rows().size(); row++) {
+            // An outage of the cluster adds an incident, and from then on every row has these columns.
+            answer.rows().get(row).keySet().removeAll(Set.of("incomplete", "change_incomplete"));
             Object delayed = answer.rows().get(row).remove("delayed");
             Object asOf = answer.rows().get(row).remove("delayed_as_of");
             if (delayed != null && asOf != null) {

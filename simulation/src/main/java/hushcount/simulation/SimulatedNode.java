@@ -1,5 +1,6 @@
 package hushcount.simulation;
 
+import hushcount.server.store.HeapShares;
 import hushcount.env.Environment;
 import hushcount.formats.Json;
 import hushcount.privacy.noise.Salts;
@@ -287,7 +288,7 @@ final class SimulatedNode {
                     process,
                     services,
                     new Releases(process, services.link, services.link),
-                    new Charts(process, process.maxHeapBytes() / 10));
+                    new Charts(process, new HeapShares(process.maxHeapBytes()).cachedCharts()));
             services.join(List::of);
             born.started.complete(api);
         } catch (IOException e) {

@@ -87,7 +87,7 @@ enum StaleNode {
                                 .store(
                                         "operator",
                                         null,
-                                        Ticket.at(api.releases().freshView(), 0),
+                                        () -> Ticket.at(api.releases().freshView(), 0),
                                         file -> writeCatalogue(file, tomorrow(stage)));
                         return true;
                     }));

@@ -22,6 +22,8 @@ import tools.jackson.databind.JsonNode;
 
 /** The option of the commands for which a token is not enough. */
 final class AuthorityKey {
+    private static final String NO_TOKEN = "none";
+
     @Option(
             names = "--key",
             paramLabel = "FILE",
@@ -53,16 +55,44 @@ final class AuthorityKey {
 
     /** A cluster that was created again knows only its first tokens, so until a token has restored it, it takes this key's proof for one. */
     Optional<Api> inPlaceOfUnknownToken(Connection connection) throws IOException {
+        return file(connection) != null && isUnknown(connection.api(Role.OPERATOR))
+                ? inPlaceOfToken(connection)
+                : Optional.empty();
+    }
+
+    /** Gives an order that a halted cluster takes from no token, since any may be a revoked one. */
+    void give(AdminRequest order, Connection connection) throws IOException {
+        try {
+            inPlaceOfUnknownToken(connection)
+                    .orElse(connection.api(Role.OPERATOR))
+                    .admin(order);
+        } catch (Failure refused) {
+            if (!String.valueOf(refused.getMessage()).startsWith(Progress.OLD_STATE_REASON)) {
+                throw refused;
+            }
+            inPlaceOfToken(connection).orElseThrow(() -> refused).admin(order);
+        }
+    }
+
+    private Optional<Api> inPlaceOfToken(Connection connection) throws IOException {
         Path file = file(connection);
-        if (file == null || !isUnknown(connection.api(Role.OPERATOR)) || !Files.exists(file)) {
+        if (file == null || !Files.exists(file)) {
             return Optional.empty();
         }
-        Optional<String> proof = prove(connection.apiWith("none"), file, Purpose.STAND_IN);
-        if (proof.isEmpty()) {
-            return Optional.empty();
-        }
-        Api owner = connection.apiWith(OwnersProof.AS_TOKEN + proof.get());
+        Api stranger = connection.apiWith(NO_TOKEN);
+        Api owner = connection.apiWithEach(() -> newStandIn(stranger, file));
         return isUnknown(owner) ? Optional.empty() : Optional.of(owner);
+    }
+
+    /** A proof serves one request, so that whoever sees it on its way gains nothing. */
+    private static String newStandIn(Api stranger, Path file) {
+        try {
+            return prove(stranger, file, Purpose.STAND_IN)
+                    .map(proof -> OwnersProof.AS_TOKEN + proof)
+                    .orElse(NO_TOKEN);
+        } catch (IOException e) {
+            throw new Failure("cannot sign with " + file, e);
+        }
     }
 
     /** Signs nothing unless the cluster offers a challenge. */

@@ -17,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -30,12 +31,13 @@ import java.util.zip.CheckedOutputStream;
 /** Brings a folder of backups up to date. If it succeeds, all that the cluster has to back up is whole in the folder. */
 record Backup(BackupPlace place, BackupFolder backups, Api api) {
     private static final String DRAFT = ".partial";
+    private static final int MOST_CATALOGUES = 10;
 
     interface Content {
         void writeTo(OutputStream out) throws IOException;
     }
 
-    /** With no day chosen, takes every closed day. */
+    /** With no day chosen, takes every closed day, and checks those that only the folder still has. */
     void run(List<LocalDate> chosen) throws IOException {
         try (Closeable _ = backups.lock()) {
             DayBackups.Contents contents = backups.contents(api);
@@ -48,17 +50,35 @@ record Backup(BackupPlace place, BackupFolder backups, Api api) {
             } else {
                 parts.attempt(controller, () -> replaceController(controller));
             }
-            String catalogue = contents.catalogue();
-            if (catalogue != null) {
-                parts.attempt(catalogue, () -> replaceCatalogue(catalogue, contents));
-            }
+            backUpCatalogue(parts);
             boolean changed = false;
-            for (LocalDate day : chosen.isEmpty() ? contents.days() : chosen) {
+            Set<LocalDate> all = new LinkedHashSet<>(contents.days());
+            all.addAll(place.days());
+            for (LocalDate day : chosen.isEmpty() ? all : chosen) {
                 changed |= parts.attemptIfNeeded(day, () -> update(day, contents, !chosen.isEmpty()));
             }
             parts.requireAll();
             if (!changed) {
                 System.out.println(contents.days().isEmpty() ? "No day is closed yet." : place + " is up to date.");
+            }
+        }
+    }
+
+    /** The cluster serves only its present catalogue, and an update gives that another name. */
+    private void backUpCatalogue(Parts parts) {
+        DayBackups.Contents contents = BackupFolder.contentsOf(api);
+        for (int tried = 1; contents.catalogue() != null; tried++) {
+            String file = contents.catalogue();
+            try {
+                replaceCatalogue(file, contents);
+                parts.succeed(file);
+                return;
+            } catch (Failure | IOException e) {
+                contents = BackupFolder.contentsOf(api);
+                if (file.equals(contents.catalogue()) || tried == MOST_CATALOGUES) {
+                    parts.fail(file, Failure.describe(e));
+                    return;
+                }
             }
         }
     }
@@ -92,7 +112,7 @@ record Backup(BackupPlace place, BackupFolder backups, Api api) {
     private boolean update(LocalDate day, DayBackups.Contents contents, boolean named) throws IOException {
         String releases = contents.releasesByDay().get(day);
         if (releases == null) {
-            throw new Failure("it is not a closed day of this cluster");
+            return checkLastCopy(day, named);
         }
         if (!named && place.seemsToHold(day, contents)) {
             return false;
@@ -102,6 +122,18 @@ record Backup(BackupPlace place, BackupFolder backups, Api api) {
         boolean changed = update(unchecked ? folder.secondCopy() : folder, contents, releases);
         place.checkIn();
         return changed;
+    }
+
+    private boolean checkLastCopy(LocalDate day, boolean named) throws IOException {
+        if (!place.days().contains(day)) {
+            throw new Failure("it is not a closed day of this cluster");
+        }
+        if (!named && place.seemsWhole(day)) {
+            return false;
+        }
+        boolean mended = place.checkOut(day).mendFromParity();
+        place.checkIn();
+        return mended;
     }
 
     private boolean update(DayFolder folder, DayBackups.Contents contents, String releases) throws IOException {

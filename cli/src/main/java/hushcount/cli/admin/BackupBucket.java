@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,10 @@ final class BackupBucket implements BackupPlace {
 
     StoreAddress address() {
         return address;
+    }
+
+    boolean isEmpty() throws IOException {
+        return DayBackups.namesIn(bucket).isEmpty() && checkpoints().isEmpty();
     }
 
     @Override
@@ -72,21 +77,33 @@ final class BackupBucket implements BackupPlace {
                 .toList();
     }
 
-    /** The store checks its own objects, and reading them all each night would cost more than the backup. */
     @Override
     public boolean seemsToHold(LocalDate day, DayBackups.Contents contents) throws IOException {
+        return manifestOfWhole(day)
+                .filter(manifest ->
+                        manifest.releases().equals(contents.releasesByDay().get(day))
+                                && IntStream.range(0, contents.counterShardsOf(day))
+                                        .allMatch(shard -> manifest.files().containsKey(day + "." + shard)
+                                                || contents.givenUpShardsOf(day).contains(shard)))
+                .isPresent();
+    }
+
+    @Override
+    public boolean seemsWhole(LocalDate day) throws IOException {
+        return manifestOfWhole(day).isPresent();
+    }
+
+    /** By the sizes alone. The store checks its own objects, and reading them all each night would cost more than the backup. */
+    private Optional<DayFolder.Manifest> manifestOfWhole(LocalDate day) throws IOException {
         if (!sizes.containsKey(day + "/" + DayFolder.MANIFEST)) {
-            return false;
+            return Optional.empty();
         }
         download(day + "/" + DayFolder.MANIFEST);
-        DayFolder.Manifest manifest = folder().folder(day).manifest().orElseThrow();
-        return manifest.releases().equals(contents.releasesByDay().get(day))
-                && IntStream.range(0, contents.counterShardsOf(day))
-                        .allMatch(shard -> manifest.files().containsKey(day + "." + shard)
-                                || contents.givenUpShardsOf(day).contains(shard))
-                && manifest.files().entrySet().stream()
+        return folder().folder(day)
+                .manifest()
+                .filter(manifest -> manifest.files().entrySet().stream()
                         .allMatch(file -> sizes.getOrDefault(day + "/" + file.getKey(), -1L)
-                                == file.getValue().bytes());
+                                == file.getValue().bytes()));
     }
 
     @Override

@@ -55,6 +55,11 @@ interface BackupPlace extends Closeable {
         return false;
     }
 
+    /** Whether it is known to have every file that its manifest names, without checking it out. */
+    default boolean seemsWhole(LocalDate day) throws IOException {
+        return false;
+    }
+
     /** The folder of the day that was checked out before may be gone afterwards. */
     DayFolder checkOut(LocalDate day) throws IOException;
 

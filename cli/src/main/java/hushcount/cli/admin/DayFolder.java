@@ -11,7 +11,9 @@ import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
 import org.jspecify.annotations.Nullable;
@@ -77,18 +79,50 @@ record DayFolder(LocalDate day, Path path) {
 
     /** Writes a file anew from the others and their parity, if the day has one. Only its seal can tell whether they were sound. */
     boolean rebuild(Path file, Path into) throws IOException {
-        Map<String, Checksum> files = manifest().map(Manifest::files).orElse(Map.of());
-        Checksum wanted = files.get(nameOf(file));
-        if (wanted == null) {
-            return false;
+        Optional<Manifest> manifest = manifest().filter(found -> found.files().containsKey(nameOf(file)));
+        if (manifest.isPresent()) {
+            try (OutputStream out = Files.newOutputStream(into)) {
+                rebuild(manifest.get(), file, out);
+            }
         }
-        List<Path> others = files.keySet().stream()
+        return manifest.isPresent();
+    }
+
+    private void rebuild(Manifest manifest, Path file, OutputStream out) throws IOException {
+        List<Path> others = manifest.files().keySet().stream()
                 .map(path::resolve)
                 .filter(other -> !other.equals(file))
                 .toList();
-        try (OutputStream out = Files.newOutputStream(into)) {
-            Parity.write(others, wanted.bytes(), out);
+        Parity.write(
+                others,
+                Objects.requireNonNull(manifest.files().get(nameOf(file))).bytes(),
+                out);
+    }
+
+    /** For a day that the cluster can no longer send. Returns whether a file was damaged, and fails if that cannot be mended. */
+    boolean mendFromParity() throws IOException {
+        Optional<Manifest> manifest = manifest();
+        if (manifest.isEmpty()) {
+            return Files.exists(secondCopy().path()) && secondCopy().mendFromParity();
         }
+        List<Path> unsound = manifest.get().files().keySet().stream()
+                .map(path::resolve)
+                .filter(file -> !manifest.get().vouchesFor(file))
+                .toList();
+        if (unsound.isEmpty()) {
+            return false;
+        }
+        Path file = unsound.getFirst();
+        if (unsound.size() > 1 || !manifest.get().files().containsKey(nameOf(parity()))) {
+            throw new Failure("the cluster no longer has it, and these files are damaged or missing: "
+                    + unsound.stream().map(DayFolder::nameOf).collect(Collectors.joining(", "))
+                    + ". Take them from another copy, or remove the day's folder.");
+        }
+        Backup.write(file, out -> rebuild(manifest.get(), file, out));
+        if (!manifest.get().vouchesFor(file)) {
+            throw new Failure("the cluster no longer has it, and " + file + " does not match its manifest.");
+        }
+        System.err.println(file + " was damaged or missing, and is rebuilt.");
         return true;
     }
 

@@ -10,10 +10,12 @@ import hushcount.server.admin.Status;
 import hushcount.server.control.link.RosterKeeper;
 import hushcount.server.control.orders.DeadNodes;
 import hushcount.server.control.orders.OfflineOrders;
+import hushcount.server.control.orders.SurvivorCheck;
 import hushcount.server.identity.NodeAddress;
 import hushcount.server.identity.NodeConfig;
 import hushcount.server.identity.NodeDirectory;
 import hushcount.server.peer.PeerMethod;
+import hushcount.server.raft.LogEnd;
 import hushcount.server.settings.Durations;
 import hushcount.server.tls.TlsFiles;
 import hushcount.server.view.Roster;
@@ -22,6 +24,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,7 +35,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListSet;
 import javax.net.ssl.SSLContext;
 
-/** Repeats the operator's word to every node, under one node's certificate, until every group has a leader. */
+/** Speaks to every node without the controller, under one node's certificate: it asks who is left, and repeats the operator's word. */
 final class DeclareDead implements AutoCloseable {
     private static final Duration FOR_ANSWER = Duration.ofSeconds(3);
     /** A process's first handshakes can be slow. Connections to dead nodes fail long before this. */
@@ -43,6 +46,7 @@ final class DeclareDead implements AutoCloseable {
     private final OfflineOrders audit;
     private final String self;
     private final Roster roster;
+    private final SSLContext tls;
     private final Map<String, RpcConnection> nodes = new LinkedHashMap<>();
     private final Set<String> rejecting = new ConcurrentSkipListSet<>();
 
@@ -51,11 +55,15 @@ final class DeclareDead implements AutoCloseable {
         audit = new OfflineOrders(folder);
         self = config.self().id();
         roster = RosterKeeper.load(config, folder.roster());
-        SSLContext tls = TlsFiles.load(folder.tls());
-        for (NodeAddress node : roster.nodes()) {
-            nodes.put(
+        tls = TlsFiles.load(folder.tls());
+        connectTo(roster);
+    }
+
+    private void connectTo(Roster known) {
+        for (NodeAddress node : known.nodes()) {
+            nodes.computeIfAbsent(
                     node.id(),
-                    new RpcConnection(InetSocketAddress.createUnresolved(node.host(), node.peerPort()), tls));
+                    _ -> new RpcConnection(InetSocketAddress.createUnresolved(node.host(), node.peerPort()), tls));
         }
     }
 
@@ -86,6 +94,36 @@ final class DeclareDead implements AutoCloseable {
                 silent,
                 2 * controller.stream().filter(silent::contains).count() < controller.size(),
                 List.copyOf(rejecting));
+    }
+
+    /** Fails unless the controller has no leader, and no running node's copy of it reaches further than this stopped node's. */
+    void requireFullestSurvivor(LogEnd own) {
+        if (callRoll().controllerLeads()) {
+            throw new Failure("the controller has a leader, so it is not lost. Start this node again.");
+        }
+        // A node that is behind may not know of members that have joined since.
+        ask(nodes.keySet(), PeerMethod.ROSTER, roster.version()).values().stream()
+                .filter(newer -> newer.length > 0)
+                .forEach(newer -> connectTo(Json.read(newer, Roster.class)));
+        Set<String> running = new TreeSet<>(
+                ask(nodes.keySet(), PeerMethod.ROSTER, roster.version()).keySet());
+        running.addAll(rejecting);
+        Map<String, byte[]> reports =
+                ask(running, PeerMethod.TESTIFY, SurvivorCheck.Question.ABOUT_THE_CONTROLLER, FOR_FIRST_ANSWER);
+        running.removeAll(reports.keySet());
+        if (!running.isEmpty()) {
+            throw new Failure("these nodes run, but did not say how much of the controller they hold: "
+                    + String.join(", ", running) + ". Nothing was changed. Try again, or stop them.");
+        }
+        reports.values().stream()
+                .map(report -> Json.read(report, SurvivorCheck.CopyReport.class))
+                .max(Comparator.comparing(SurvivorCheck.CopyReport::end))
+                .filter(fullest -> fullest.end().compareTo(own) > 0)
+                .ifPresent(fullest -> {
+                    throw new Failure(
+                            "%s holds more of the controller than %s does, so nothing was changed. Start %2$s again, stop %1$s, and give the order there."
+                                    .formatted(fullest.node(), self));
+                });
     }
 
     void run(List<String> dead, boolean moved, Duration patience) throws IOException {

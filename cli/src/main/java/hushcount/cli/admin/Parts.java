@@ -45,6 +45,10 @@ final class Parts {
         }
     }
 
+    void succeed(Object name) {
+        attempt(name, () -> {});
+    }
+
     void fail(Object name, String reason) {
         System.err.println(name + " is not " + done + ": " + reason);
         tried++;

@@ -26,6 +26,7 @@ import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -51,7 +52,7 @@ final class RecoverCommand implements Callable<Integer> {
             names = "--backup",
             paramLabel = "PLACE",
             converter = BackupPlace.Converter.class,
-            description = "What to restore from (default: the settings' object store).")
+            description = "What to restore from, before the object store that the settings name.")
     @Nullable
     BackupPlace backup;
 
@@ -90,13 +91,16 @@ final class RecoverCommand implements Callable<Integer> {
         boolean owesRestore = backup != null && mayGive(Name.RESTORE);
         // The last is the present one. Restored settings may name another store, which may lack some of the first one's
         // days.
-        SequencedMap<String, BackupPlace> places = new LinkedHashMap<>();
+        SequencedMap<String, BackupPlace> stores = new LinkedHashMap<>();
         // Restoring again brings more back only after another order.
         Set<String> restored = new HashSet<>();
         boolean mayBeShutOut = false;
         while (true) {
-            Optional.ofNullable(backupPlace(api)).ifPresent(place -> places.putLast(place.argument(), place));
-            BackupPlace unrestored = places.reversed().values().stream()
+            // Until the named backup is in, the settings may be the first ones, and their store long gone.
+            if (backup == null || !restored.isEmpty()) {
+                settingsStore(api).ifPresent(store -> stores.putLast(store.argument(), store));
+            }
+            BackupPlace unrestored = Stream.concat(Stream.ofNullable(backup), stores.reversed().values().stream())
                     .filter(place -> !restored.contains(place.argument()))
                     .findFirst()
                     .orElse(null);
@@ -111,9 +115,11 @@ final class RecoverCommand implements Callable<Integer> {
                             ? List.of(ways.restore(unrestored, false))
                             : ways.from(trouble, status, unrestored));
             System.out.println("\n" + account(trouble, status));
-            if (places.isEmpty() && (trouble.kind() == Kind.ROLLED_BACK || trouble.kind() == Kind.COPIED)) {
+            if (backup == null
+                    && stores.isEmpty()
+                    && (trouble.kind() == Kind.ROLLED_BACK || trouble.kind() == Kind.COPIED)) {
                 System.out.println(
-                        "The settings, tokens and catalogue may be old ones. If there is a backup, name it with --backup. If not, repeat those changes before you abandon the day.");
+                        "The settings, tokens and catalogue may be old ones. If there is a backup, name it with --backup. If not, repeat revocations and any lowering of epsilon now, and other changes as soon as the halt has ended.");
             }
             if (status.needsStoreTakeover() && status.withheld() == null) {
                 boolean isLastStep = offered.isEmpty();
@@ -186,15 +192,24 @@ final class RecoverCommand implements Callable<Integer> {
         return true;
     }
 
-    private @Nullable BackupPlace backupPlace(Api api) {
-        StoreAddress store =
-                backup != null ? null : BackupFolder.contentsOf(api).store();
-        BackupPlace place = store == null ? backup : new BackupBucket(store);
-        if (place == null && confirmed != null && confirmed.contains(Name.RESTORE)) {
+    /** Beside a named backup, an empty store is passed over: it is the one that takes the place of a lost store. */
+    private Optional<BackupPlace> settingsStore(Api api) {
+        StoreAddress store = BackupFolder.contentsOf(api).store();
+        if (store == null && backup == null && confirmed != null && confirmed.contains(Name.RESTORE)) {
             throw Failure.misuse(
                     "the cluster's settings name no object store, so give what to restore from with --backup");
         }
-        return place;
+        if (store == null) {
+            return Optional.empty();
+        }
+        BackupBucket bucket = new BackupBucket(store);
+        try {
+            return backup != null && bucket.isEmpty() ? Optional.empty() : Optional.of(bucket);
+        } catch (IOException e) {
+            throw new Failure(
+                    "the settings name a store, which may hold more than the backup, but " + e.getMessage()
+                            + ". Check its keys in your environment. If it is lost, apply the settings of 'hushcount admin config show' with another store.url, and recover again.");
+        }
     }
 
     private WayOut choose(List<WayOut> offered) throws IOException {

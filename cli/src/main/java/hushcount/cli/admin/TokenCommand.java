@@ -93,9 +93,9 @@ final class TokenCommand {
         String secret = Token.newSecret();
         Instant expires = life == null ? null : Instant.now().plus(life).truncatedTo(ChronoUnit.SECONDS);
         Token token = Token.of(name, role, secret).expiringAt(expires).granted(grant);
-        key.inPlaceOfUnknownToken(admin.connection)
-                .orElse(admin.connection.api(Role.OPERATOR))
-                .admin(new AdminRequest.CreateToken(group == null ? token : group.receive(token, whereFrom)));
+        key.give(
+                new AdminRequest.CreateToken(group == null ? token : group.receive(token, whereFrom)),
+                admin.connection);
         System.out.println(
                 group == null
                         ? secret

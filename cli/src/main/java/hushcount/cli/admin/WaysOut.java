@@ -82,6 +82,8 @@ record WaysOut(
                                 SECOND_BUDGET,
                                 admin::declareMoved));
             case DAY_SPOILED, ROLLED_BACK -> restoreSettingsOr(backup, abandon(trouble, NO_OTHER_WAY));
+            // A script that confirms every step of a recovery must not take the folder back from its successor.
+            case REPLACED -> throw new Failure(refusalAsReplaced(status));
             case AWAITS_STORE ->
                 List.of(new WayOut(
                         Name.SKIP_STORE_CHECK,
@@ -118,6 +120,12 @@ record WaysOut(
         };
     }
 
+    private static String refusalAsReplaced(Status status) {
+        Status.Withheld withheld = status.withheld();
+        return "no order is offered to a cluster that has been replaced. "
+                + (withheld == null ? "'hushcount status' says what to do." : withheld.remedy());
+    }
+
     WayOut restore(BackupPlace backup, boolean settingsOnly) {
         return new WayOut(
                 Name.RESTORE,
@@ -133,7 +141,7 @@ record WaysOut(
                 Name.TAKE_OVER_STORE,
                 "take-over-store",
                 "This is no rehearsal: the cluster that has written to the store's folder is gone, or was put back to this one.",
-                "Nothing. But if that cluster still runs, its backups end.",
+                "Nothing. But if that cluster still runs, it halts.",
                 admin::takeOverStore);
     }
 

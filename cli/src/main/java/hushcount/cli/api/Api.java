@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import hushcount.formats.Json;
 import hushcount.rpc.TrustedCertificates;
 import hushcount.server.admin.AdminRequest;
+import hushcount.server.admin.Refusal;
 import hushcount.server.admin.Status;
 import hushcount.server.admin.Ticket;
 import hushcount.server.http.OtherNodes;
@@ -37,7 +38,9 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -69,7 +72,7 @@ public final class Api {
 
     private final PauseWatch watch;
     private final KnownNodes nodes;
-    private final String token;
+    private final Supplier<String> token;
 
     /** An answer of any status. */
     public record Response(int status, HttpHeaders headers, String body) {
@@ -90,8 +93,20 @@ public final class Api {
             return Json.MAPPER.readTree(text());
         }
 
+        /** False if the cluster has refused for one of these causes. Any other refusal is a failure, even with the same status. */
+        public boolean succeedsUnless(Refusal.Type... causes) {
+            if (status / 100 != 2 && !refusal().isRefusalFor(causes)) {
+                throw refusal();
+            }
+            return status / 100 == 2;
+        }
+
         public Failure refusal() {
             boolean problem = headers.firstValue("Content-Type").orElse("").contains("json");
+            return inWords(problem).ofType(problem ? json().path("type").asString("") : "");
+        }
+
+        private Failure inWords(boolean problem) {
             String detail = problem ? json().path("detail").asString("refused") : "this is not a hushcount answer";
             if (problem && SELF_EXPLAINING.contains(status)) {
                 return new Failure(KEY_POSITION
@@ -105,10 +120,10 @@ public final class Api {
     }
 
     public Api(HttpClient http, List<URI> urls, String token) {
-        this(http, new KnownNodes(urls), token);
+        this(http, new KnownNodes(urls), () -> token);
     }
 
-    Api(HttpClient http, KnownNodes nodes, String token) {
+    Api(HttpClient http, KnownNodes nodes, Supplier<String> token) {
         watch = new PauseWatch(http);
         this.nodes = nodes;
         this.token = token;
@@ -116,7 +131,7 @@ public final class Api {
 
     /** For questions to one node, which no other may answer in its place. */
     public static Api ofNode(HttpClient http, URI node, String token) {
-        return new Api(http, KnownNodes.only(node), token);
+        return new Api(http, KnownNodes.only(node), () -> token);
     }
 
     public static HttpClient httpClient(@Nullable Path authority) throws IOException {
@@ -194,10 +209,15 @@ public final class Api {
 
     /** Streams a successful {@link #read} line by line. */
     public void lines(String path, Consumer<String> reader) {
+        lines(path, (_, line) -> reader.accept(line));
+    }
+
+    /** The same, with the answer's headers. */
+    public void lines(String path, BiConsumer<HttpHeaders, String> reader) {
         HttpResponse<InputStream> response = openBody(path, request());
         try (BufferedReader body = new BufferedReader(new InputStreamReader(bodyOf(response), UTF_8))) {
             for (String line = body.readLine(); line != null; line = body.readLine()) {
-                reader.accept(line);
+                reader.accept(response.headers(), line);
             }
         } catch (IOException e) {
             throw brokeOff(response, e);
@@ -245,27 +265,33 @@ public final class Api {
 
     /** Posts a change with a {@link Ticket}, so that the tries which are given up on the way change nothing when they arrive. */
     public Response order(String path, Object json) {
-        return withTicket(path, posting(JSON, Json.write(json)));
-    }
-
-    /** The same for a file. */
-    public JsonNode order(String path, Path file, Map<String, String> headers) throws IOException {
-        HttpRequest.Builder request = uploading(file);
-        headers.forEach(request::header);
-        return withTicket(path, request).require();
-    }
-
-    private Response withTicket(String path, HttpRequest.Builder request) {
+        HttpRequest.Builder request = posting(JSON, Json.write(json));
         Deadline deadline = Deadline.after(ADMIN_PATIENCE);
         while (true) {
-            Response drawn = whole(patiently(Ticket.PATH, request(), ADMIN_PATIENCE));
-            request.setHeader(Ticket.HEADER, drawn.require().required("ticket").asString());
-            Response answer = whole(patiently(path, request, ADMIN_PATIENCE));
+            Response answer = withNewTicket(path, request);
             if (answer.status() != Ticket.STALE || deadline.passed()) {
                 return answer;
             }
             Deadline.sleep(RETRY_PAUSE);
         }
+    }
+
+    /** The same for a file. It gets no second ticket, since it was written before the change that has overtaken it. */
+    public JsonNode order(String path, Path file, Map<String, String> headers) throws IOException {
+        HttpRequest.Builder request = uploading(file);
+        headers.forEach(request::header);
+        Response answer = withNewTicket(path, request);
+        if (answer.status() == Ticket.STALE) {
+            throw new Failure(
+                    file + " was not taken, since another change came first. Send it again if it is still right.");
+        }
+        return answer.require();
+    }
+
+    private Response withNewTicket(String path, HttpRequest.Builder request) {
+        Response drawn = whole(patiently(Ticket.PATH, request(), ADMIN_PATIENCE));
+        request.setHeader(Ticket.HEADER, drawn.require().required("ticket").asString());
+        return whole(patiently(path, request, ADMIN_PATIENCE));
     }
 
     /** One step of a sign-on, at any node. Each try reaches the provider, so tries are at least the pause apart. */
@@ -352,7 +378,6 @@ public final class Api {
     }
 
     private HttpResponse<InputStream> exchange(String path, HttpRequest.Builder request, boolean mayRepeat) {
-        request.setHeader("Authorization", "Bearer " + token);
         List<URI> all = nodes.inTurn();
         Deque<URI> untried = new ArrayDeque<>(all);
         SequencedMap<URI, IOException> untrusted = new LinkedHashMap<>();
@@ -360,6 +385,7 @@ public final class Api {
             URI url = untried.removeFirst();
             HttpRequest.Builder addressed = request.copy()
                     .uri(NodeUrls.at(url, path))
+                    .setHeader("Authorization", "Bearer " + token.get())
                     .setHeader(OtherNodes.DIALLED, url.getHost() + ":" + url.getPort());
             nodes.runExpectedOf(url).ifPresent(run -> addressed.setHeader(OtherNodes.RUN, run));
             try {

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -62,8 +63,12 @@ public final class Connection {
         return apiWith(token(role));
     }
 
-    /** All that this gives share what they learn of the cluster's nodes. */
-    public synchronized Api apiWith(String token) throws IOException {
+    public Api apiWith(String token) throws IOException {
+        return apiWithEach(() -> token);
+    }
+
+    /** Each try of a request asks for its token anew. All that this gives share what they learn of the cluster's nodes. */
+    public synchronized Api apiWithEach(Supplier<String> token) throws IOException {
         if (http == null || known == null) {
             List<URI> nodes = urls();
             known = new KnownNodes(nodes);

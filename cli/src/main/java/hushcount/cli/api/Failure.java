@@ -1,11 +1,13 @@
 package hushcount.cli.api;
 
+import hushcount.server.admin.Refusal;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Ends a command with a message for its user, and no stack trace. */
@@ -19,6 +21,9 @@ public final class Failure extends RuntimeException {
     }
 
     private final Kind kind;
+
+    /** The problem's {@code type}, if the cluster has refused a request. */
+    private String type = "";
 
     public Failure(String message) {
         this(message, null, Kind.FINAL);
@@ -60,6 +65,15 @@ public final class Failure extends RuntimeException {
     /** Whether asking again later may succeed. */
     public boolean mayPass() {
         return kind == Kind.OUTAGE;
+    }
+
+    Failure ofType(String problemType) {
+        type = problemType;
+        return this;
+    }
+
+    public boolean isRefusalFor(Refusal.Type... causes) {
+        return Stream.of(causes).anyMatch(cause -> cause.uri().equals(type));
     }
 
     public boolean isMisuse() {

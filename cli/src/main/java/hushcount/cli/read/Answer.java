@@ -5,6 +5,7 @@ import hushcount.formats.Minutes;
 import hushcount.formats.output.Column;
 import hushcount.privacy.WatchList;
 import hushcount.server.read.release.Counted;
+import java.net.http.HttpHeaders;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -23,6 +24,7 @@ import tools.jackson.databind.node.NullNode;
  * answers.js.
  *
  * @param figure the estimate of all events or, where there is none, the count after caps; of the change, if the row has one
+ * @param missingMinutes those of its period that have no release, and so are not in the figure
  * @param watch null unless the row is of the watch list
  */
 public record Answer(
@@ -30,6 +32,7 @@ public record Answer(
         @Nullable Long low,
         @Nullable Long high,
         Quality quality,
+        long missingMinutes,
         @Nullable Watch watch) {
     private static final double GOOD_WITHIN = 0.1;
     private static final double FAIR_WITHIN = 0.3;
@@ -43,9 +46,11 @@ public record Answer(
         UNWATCHED("the watch list did not count in this period, or not equally long in two that are compared."),
         DELAYED(
                 "many events arrived late and count in another period than their own, so a rise or fall may be the feed's."),
-        INCOMPLETE("events of this time were lost on their way, so the truth is higher by an unknown amount."),
+        INCOMPLETE("an unknown number of this time's events were lost on their way."),
+        DELAYED_AND_INCOMPLETE(
+                "some events were lost and others count in another period than their own, so the truth may be higher or lower."),
         UNKNOWN(
-                "a key is not listed and so not published, a sum's keys share events, or an estimate could be several times off."),
+                "a key is not listed and so not published, a sum's keys share events, an estimate could be several times off, or a movement has only counts after the caps."),
         ROSE("at most 1 in 20 of the rows that rose or fell is expected to be chance."),
         FELL(ROSE.meaning),
         UNCLEAR("the movement may be noise.");
@@ -101,8 +106,9 @@ public record Answer(
         }
         String prefix = row.has("change") ? "change_" : "";
         JsonNode count = row.path(prefix.isEmpty() ? "count" : "change");
+        long missingMinutes = row.path("missing_minutes").asLong(0);
         if (!count.isNumber()) {
-            return new Answer(count, null, null, Quality.UNKNOWN, Watch.of(row));
+            return new Answer(count, null, null, Quality.UNKNOWN, missingMinutes, Watch.of(row));
         }
         // It is null if nothing measured what the caps refused on one of the figure's days, as for an hourly rollup.
         boolean unmeasured = row.path(prefix + "saturated").isNull();
@@ -123,6 +129,10 @@ public record Answer(
         boolean unconfirmed = isSet(row, "unconfirmed") && prefix.isEmpty();
         double reach = Math.max(high - figure.asDouble(), figure.asDouble() - low) / figure.asDouble();
         boolean incomplete = isSet(row, prefix + "incomplete");
+        if (incomplete && isSet(row, "delayed")) {
+            // A backlog that moved in can outweigh the loss, so not even the lower end holds.
+            return new Answer(figure, null, null, Quality.DELAYED_AND_INCOMPLETE, missingMinutes, watch);
+        }
         boolean unbounded = incomplete || saturated || isSet(row, "listed_only");
         Quality quality;
         if (incomplete) {
@@ -136,16 +146,16 @@ public record Answer(
         } else {
             quality = reach <= GOOD_WITHIN ? Quality.GOOD : reach <= FAIR_WITHIN ? Quality.FAIR : Quality.ROUGH;
         }
-        return new Answer(figure, unbounded ? Math.max(0, low) : low, unbounded ? null : high, quality, watch);
+        return new Answer(
+                figure, unbounded ? Math.max(0, low) : low, unbounded ? null : high, quality, missingMinutes, watch);
     }
 
     private static Answer ofMover(JsonNode row) {
         JsonNode movement = row.path("movement");
-        if (isSet(row, "incomplete")) {
-            return new Answer(movement, null, null, Quality.INCOMPLETE, Watch.of(row));
-        }
         Quality quality;
-        if (isSet(row, "delayed")) {
+        if (isSet(row, "incomplete")) {
+            quality = isSet(row, "delayed") ? Quality.DELAYED_AND_INCOMPLETE : Quality.INCOMPLETE;
+        } else if (isSet(row, "delayed")) {
             quality = Quality.DELAYED;
         } else if (isSet(row, "moved")) {
             quality = movement.asLong() > 0 ? Quality.ROSE : Quality.FELL;
@@ -158,6 +168,7 @@ public record Answer(
                 low.isNumber() ? low.asLong() : null,
                 low.isNumber() ? row.required("movement_high").asLong() : null,
                 quality,
+                0,
                 Watch.of(row));
     }
 
@@ -168,7 +179,7 @@ public record Answer(
 
     /** The same with no figure, for this reason. */
     Answer withheld(Quality reason) {
-        return new Answer(NullNode.getInstance(), null, null, reason, watch);
+        return new Answer(NullNode.getInstance(), null, null, reason, missingMinutes, watch);
     }
 
     /** Up to when these answers counted, if any is of the watch list. */
@@ -190,12 +201,27 @@ public record Answer(
                         + " minutes from its release." + again);
     }
 
+    /** Says so if any of these answers covers only part of its period. */
+    public static Optional<String> noteOnMissingMinutes(Stream<Answer> answers) {
+        long most = answers.mapToLong(Answer::missingMinutes).max().orElse(0);
+        return most == 0
+                ? Optional.empty()
+                : Optional.of(String.format(
+                        Locale.ROOT,
+                        "Some figures cover only part of their period, since up to %,d of its minutes have no release: see missing_minutes.",
+                        most));
+    }
+
     private static boolean isSet(JsonNode row, String flag) {
         return row.path(flag).asBoolean(false);
     }
 
     public static boolean areOfListeners(Api.Response response) {
-        return response.headers().allValues(Counted.HEADER).contains(Counted.LISTENERS.word());
+        return areOfListeners(response.headers());
+    }
+
+    public static boolean areOfListeners(HttpHeaders headers) {
+        return headers.allValues(Counted.HEADER).contains(Counted.LISTENERS.word());
     }
 
     public String spelt() {
@@ -210,27 +236,44 @@ public record Answer(
                         : String.format(Locale.ROOT, "%,d to %,d", low, high);
     }
 
+    /** The columns that a file of answers has only if one of them needs it. */
+    public record Extras(boolean watch, boolean missingMinutes) {
+        public static final Extras NONE = new Extras(false, false);
+
+        public static Extras of(List<Answer> answers) {
+            return new Extras(
+                    answers.stream().anyMatch(answer -> answer.watch != null),
+                    answers.stream().anyMatch(answer -> answer.missingMinutes > 0));
+        }
+    }
+
     /** Of a file whose rows end with an answer. */
-    public static List<Column> columnsAfter(List<Column> leading, boolean watched) {
+    public static List<Column> columnsAfter(List<Column> leading, Extras extras) {
         List<Column> columns = new ArrayList<>(leading);
         Stream.of("figure", "low", "high").forEach(name -> columns.add(new Column(name, Column.Type.INTEGER)));
         columns.add(new Column("quality", Column.Type.TEXT));
-        if (watched) {
+        if (extras.watch) {
             columns.add(new Column("counted_until", Column.Type.TEXT));
             columns.add(new Column("watched_minutes", Column.Type.INTEGER));
+        }
+        if (extras.missingMinutes) {
+            columns.add(new Column("missing_minutes", Column.Type.INTEGER));
         }
         return columns;
     }
 
-    public @Nullable Object[] cellsAfter(boolean watched, @Nullable Object... leading) {
+    public @Nullable Object[] cellsAfter(Extras extras, @Nullable Object... leading) {
         List<@Nullable Object> cells = new ArrayList<>(Arrays.asList(leading));
         cells.add(figure.isNumber() ? figure.asLong() : null);
         cells.add(low);
         cells.add(high);
         cells.add(quality.word());
-        if (watched) {
+        if (extras.watch) {
             cells.add(watch == null ? null : watch.countedUntil);
             cells.add(watch == null ? null : watch.minutes);
+        }
+        if (extras.missingMinutes) {
+            cells.add(missingMinutes);
         }
         return cells.toArray();
     }

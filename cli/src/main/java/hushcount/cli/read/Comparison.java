@@ -119,6 +119,7 @@ final class Comparison {
         }
         lines.sort(Comparator.comparingLong(
                 line -> line.minutesOut == null ? line.minute.getEpochSecond() : line.minutesOut));
+        Answer.noteOnMissingMinutes(lines.stream().map(Line::answer)).ifPresent(notes::add);
         if (format == Display.Format.TABLE) {
             printTable(lines);
         } else {
@@ -128,11 +129,11 @@ final class Comparison {
     }
 
     private static void write(List<Line> lines, Display.Format format) throws IOException {
-        boolean watched = lines.stream().anyMatch(line -> line.answer.watch() != null);
+        Answer.Extras extras = Answer.Extras.of(lines.stream().map(Line::answer).toList());
         RowWriter rows = RowFormat.valueOf(format.name())
-                .open(StandardOutput.STREAM, Answer.columnsAfter(LEADING, watched), Map.of());
+                .open(StandardOutput.STREAM, Answer.columnsAfter(LEADING, extras), Map.of());
         for (Line line : lines) {
-            rows.write(line.answer.cellsAfter(watched, line.minute.toString(), line.minutesOut, line.name));
+            rows.write(line.answer.cellsAfter(extras, line.minute.toString(), line.minutesOut, line.name));
         }
         rows.finish();
     }
@@ -296,13 +297,15 @@ final class Comparison {
 
     private void printTable(List<Line> lines) {
         Optional<String> onWatch = Answer.noteOnWatch(lines.stream().map(Line::answer));
+        boolean lacksMinutes = lines.stream().anyMatch(line -> line.answer.missingMinutes() > 0);
         Table table = new Table(List.of(
                 first == null ? "minute" : "since release",
                 "name",
                 "change",
                 "95% interval",
                 "quality",
-                onWatch.isPresent() ? "counted_until" : ""));
+                onWatch.isPresent() ? "counted_until" : "",
+                lacksMinutes ? "missing_minutes" : ""));
         for (Line line : lines) {
             Answer answer = line.answer.shown();
             String until = answer.watch() == null ? null : answer.watch().countedUntil();
@@ -312,7 +315,8 @@ final class Comparison {
                     answer.spelt(),
                     answer.interval(),
                     answer.quality().word(),
-                    Objects.requireNonNullElse(until, ""));
+                    Objects.requireNonNullElse(until, ""),
+                    lacksMinutes ? String.valueOf(answer.missingMinutes()) : "");
         }
         System.out.println(table);
         onWatch.ifPresent(System.err::println);

@@ -61,21 +61,29 @@ final class Display {
         }
         JsonNode row = response.require();
         EarlierRelease.noteOn(response.headers()).ifPresent(System.err::println);
-        if (row.hasNonNull("withheld")) {
-            System.out.println("No ratio. " + row.get("withheld").asString());
-            return;
+        System.out.println(
+                row.hasNonNull("withheld") ? "No ratio. " + row.get("withheld").asString() : spelt(row));
+        if (row.path("ratio_low").asDouble(0) == 0) {
+            Map<String, String> key = new LinkedHashMap<>(numerator.parameters());
+            key.keySet().removeIf(option -> option.startsWith("_"));
+            Stream.of(key, over)
+                    .flatMap(typed -> Misspellings.hints(api, typed, response, List.of(row)).stream())
+                    .forEach(System.err::println);
         }
-        System.out.printf(
+    }
+
+    /** A small share gets as many decimals as show two digits of its upper end, so that its interval is not rounded away. */
+    private static String spelt(JsonNode ratio) {
+        double high = 100 * ratio.required("ratio_high").asDouble();
+        String percent = "%." + (high > 0 ? Math.max(1, 1 - (int) Math.floor(Math.log10(high))) : 1) + "f%%";
+        return String.format(
                 Locale.ROOT,
-                "%.1f%% (95%% interval: %.1f%% to %.1f%%), from %,d over %,d events%n",
-                100 * row.required("ratio").asDouble(),
-                100 * row.required("ratio_low").asDouble(),
-                100 * row.required("ratio_high").asDouble(),
-                row.required("numerator").asLong(),
-                row.required("denominator").asLong());
-        Stream.of(Answer.Quality.values())
-                .filter(mark -> row.path(mark.word()).asBoolean(false))
-                .forEach(mark -> System.err.println(mark.explained()));
+                percent + " (95%% interval: " + percent + " to " + percent + "), from %,d over %,d events",
+                100 * ratio.required("ratio").asDouble(),
+                100 * ratio.required("ratio_low").asDouble(),
+                high,
+                ratio.required("numerator").asLong(),
+                ratio.required("denominator").asLong());
     }
 
     private Question formatted(Question question) {
@@ -106,6 +114,9 @@ final class Display {
                         : rows.table());
         if (answer.has("sum") && rows.rows().size() > 1) {
             System.out.println("\nSum\n" + new TerminalRows(List.of(answer.get("sum")), listeners).table());
+            if (answer.at("/sum/listed_only").asBoolean(false)) {
+                System.err.println("The sum leaves out what is not listed, so quote its lower end.");
+            }
         }
         EarlierRelease.noteOn(response.headers()).ifPresent(System.err::println);
         if (!rows.rows().isEmpty()) {

@@ -3,6 +3,7 @@ package hushcount.cli.read;
 import hushcount.cli.api.Api;
 import hushcount.cli.api.WholeFile;
 import hushcount.formats.output.RowFormat;
+import hushcount.server.admin.Refusal;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
@@ -36,13 +37,18 @@ public final class Download {
         return new Download(api, Question.about(List.of()).with("key", String.join(",", fields)), format);
     }
 
+    /** The rows then show nothing of how far the cluster has come since their minute. */
+    public Download asPublished() {
+        return new Download(api, question.with("as_published", true), format);
+    }
+
     Download since(@Nullable String start) {
         return new Download(api, question.with("since", start), format);
     }
 
     /** False between the releases of an hourly or daily rollup. */
     boolean hasValuesAt(Instant minute) {
-        return api.read(largestAt(minute)).status() != 400;
+        return api.read(largestAt(minute)).succeedsUnless(Refusal.Type.BETWEEN_RELEASES);
     }
 
     void copy(@Nullable String minute, OutputStream out) throws IOException {

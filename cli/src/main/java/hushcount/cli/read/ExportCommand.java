@@ -214,8 +214,7 @@ public final class ExportCommand implements Callable<Integer> {
             throw Failure.misuse("a database takes only --key, --label, --from and --follow."
                     + " To copy fewer keys, use a token with a scope.");
         }
-        new PostgresExport(api, url, keys.key, labels, follow)
-                .run(from, () -> first(api), (first, sink) -> run(api, new ReleaseWalk(api, first, sink)));
+        new PostgresExport(api, url, keys.key, labels, follow).run(from);
     }
 
     private Instant first(Api api) {

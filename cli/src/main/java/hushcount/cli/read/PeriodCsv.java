@@ -47,7 +47,7 @@ final class PeriodCsv {
                 case String text -> row.put(name, text);
             }
         }
-        return Stream.of(Answer.of(row, listeners).shown().cellsAfter(false))
+        return Stream.of(Answer.of(row, listeners).shown().cellsAfter(Answer.Extras.NONE))
                 .map(cell -> Objects.toString(cell, ""))
                 .toList();
     }

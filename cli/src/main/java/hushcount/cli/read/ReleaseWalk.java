@@ -5,9 +5,11 @@ import hushcount.cli.api.Deadline;
 import hushcount.cli.api.Failure;
 import hushcount.cli.api.Times;
 import hushcount.formats.Json;
+import hushcount.server.admin.Refusal;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
@@ -25,9 +27,6 @@ public final class ReleaseWalk {
 
         /** The rest of an abandoned day has no releases. */
         default void passUnpublished(Instant minute) throws IOException {}
-
-        /** Every minute so far has been handed over. It comes again and again while the next is awaited. */
-        default void caughtUp() throws IOException {}
     }
 
     private final Api api;
@@ -42,7 +41,7 @@ public final class ReleaseWalk {
 
     /** Before the first release there is no latest one. */
     static boolean hasBegun(Api api) {
-        return api.read("/v1/releases/latest").status() != 404;
+        return api.read("/v1/releases/latest").succeedsUnless(Refusal.Type.NOT_PUBLISHED_YET);
     }
 
     static Instant latest(Api api) {
@@ -52,7 +51,7 @@ public final class ReleaseWalk {
 
     /** The minute itself if it is published, which a node can tell without the controller; otherwise the earlier of it and the latest. */
     static Instant latestUpTo(Api api, Instant minute) {
-        if (statusOf(api, minute) == 200) {
+        if (probe(api, minute).status() == 200) {
             return minute;
         }
         Instant latest = latest(api);
@@ -68,15 +67,13 @@ public final class ReleaseWalk {
 
     /** Of a minute that was published. */
     static boolean isLost(Api api, Instant minute) {
-        return statusOf(api, minute) == 404;
+        return !probe(api, minute)
+                .succeedsUnless(Refusal.Type.NO_RELEASE, Refusal.Type.GIVEN_UP, Refusal.Type.BEFORE_THE_CLUSTER);
     }
 
-    private static int statusOf(Api api, Instant minute) {
-        return api.read(Question.about(List.of())
-                        .with("n", 1)
-                        .with("minute", minute)
-                        .at("/v1/top"))
-                .status();
+    private static Api.Response probe(Api api, Instant minute) {
+        return api.read(
+                Question.about(List.of()).with("n", 1).with("minute", minute).at("/v1/top"));
     }
 
     /** The last minute must be published already. */
@@ -84,7 +81,6 @@ public final class ReleaseWalk {
         if (!next.isAfter(last)) {
             handOver(last);
         }
-        sink.caughtUp();
     }
 
     private void handOver(Instant last) throws IOException {
@@ -117,6 +113,12 @@ public final class ReleaseWalk {
                 }
                 Deadline.sleep(POLL_PAUSE);
             } catch (Failure e) {
+                if (e.isRefusalFor(Refusal.Type.GIVEN_UP)) {
+                    throw new Failure("%s To go on after that day, give --from %s."
+                            .formatted(
+                                    e.getMessage(),
+                                    LocalDate.ofInstant(next, ZoneOffset.UTC).plusDays(1)));
+                }
                 if (!e.mayPass()) {
                     throw e;
                 }

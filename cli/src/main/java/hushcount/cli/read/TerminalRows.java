@@ -63,7 +63,12 @@ public record TerminalRows(List<JsonNode> rows, boolean listeners) {
         if (listeners) {
             return "A count is of listeners, each once a day for a key. A sum over keys or days counts them again.";
         }
-        String caps = anyHas("estimate") || anyHas("movement") ? "" : " Those past the caps are left out.";
+        boolean movesByCounts = rows.stream()
+                .anyMatch(row ->
+                        row.path("movement").isNumber() && row.path("saturated").isNull());
+        String caps = anyHas("estimate") || (anyHas("movement") && !movesByCounts)
+                ? ""
+                : " Those past the caps are left out.";
         if (rows.stream().allMatch(row -> row.has("type"))) {
             return "Figures are of events of the row's type." + caps;
         }
@@ -90,7 +95,8 @@ public record TerminalRows(List<JsonNode> rows, boolean listeners) {
                     "Nothing here is large enough to be listed. A misspelt name reads the same way, so check the spelling and the case.");
         }
         if (rows.stream().anyMatch(row -> row.path("listed_only").asBoolean(false))) {
-            notes.add("Some groups add up only their listed keys. To add up all of a group's tracks, use get.");
+            notes.add(
+                    "Some groups add up only their listed keys. Unless the cluster hides the others, get adds up all of a group's tracks.");
         }
         if (hasGaps()) {
             notes.add(

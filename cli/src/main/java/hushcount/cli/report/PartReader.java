@@ -78,15 +78,7 @@ final class PartReader {
         String heading = listeners
                 ? "Daily listeners, added up"
                 : subject.containsKey(TYPE) ? "Total " + subject.get(TYPE) + " events" : "Total events of every type";
-        return new Part(
-                type,
-                days,
-                heading,
-                unit,
-                Answer.of(total, listeners),
-                movement,
-                total.required("missing_minutes").asLong(),
-                sections);
+        return new Part(type, days, heading, unit, Answer.of(total, listeners), movement, sections);
     }
 
     private @Nullable Answer movement() {

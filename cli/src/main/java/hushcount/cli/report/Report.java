@@ -30,7 +30,6 @@ record Report(Map<String, String> subject, Days days, List<Part> parts, List<Str
      * @param heading what its total counts, in a few words
      * @param unit the same in full
      * @param movement from the period before; null if that cannot be compared
-     * @param missingMinutes those up to its last release that have none
      */
     record Part(
             String type,
@@ -39,7 +38,6 @@ record Report(Map<String, String> subject, Days days, List<Part> parts, List<Str
             String unit,
             Answer total,
             @Nullable Answer movement,
-            long missingMinutes,
             List<Section> sections) {
         Stream<Answer> answers() {
             return Stream.concat(
@@ -65,19 +63,19 @@ record Report(Map<String, String> subject, Days days, List<Part> parts, List<Str
         List<Column> names = Stream.of("by", "name", "id")
                 .map(name -> new Column(name, Column.Type.TEXT))
                 .toList();
-        boolean watched = parts.getFirst().total.watch() != null;
-        RowWriter rows = RowFormat.CSV.open(out, Answer.columnsAfter(names, watched), Map.of());
+        Answer.Extras extras = Answer.Extras.of(parts.stream().map(Part::total).toList());
+        RowWriter rows = RowFormat.CSV.open(out, Answer.columnsAfter(names, extras), Map.of());
         String title = String.join(", ", subject.values());
         for (Part part : parts) {
             String prefix = part.type.isEmpty() ? "" : part.type + "_";
-            rows.write(part.total.cellsAfter(watched, prefix + "total", title, ""));
+            rows.write(part.total.cellsAfter(extras, prefix + "total", title, ""));
             if (part.movement != null) {
-                rows.write(part.movement.cellsAfter(watched, prefix + "movement", title, ""));
+                rows.write(part.movement.cellsAfter(extras, prefix + "movement", title, ""));
             }
             for (Section section : part.sections) {
                 String suffix = section.otherUnit == null ? "" : "_" + section.otherUnit.word();
                 for (Line line : section.lines) {
-                    rows.write(line.answer.cellsAfter(watched, prefix + section.by + suffix, line.name, line.id));
+                    rows.write(line.answer.cellsAfter(extras, prefix + section.by + suffix, line.name, line.id));
                 }
             }
         }

@@ -57,12 +57,12 @@ record ReportPage(Report report) {
                 + Answer.noteOnWatch(Stream.of(part.total()))
                         .map(note -> "<p class=\"warning\">" + Html.escape(note) + "</p>\n")
                         .orElse("")
-                + (part.missingMinutes() == 0
+                + (part.total().missingMinutes() == 0
                         ? ""
                         : String.format(
                                 Locale.ROOT,
                                 "<p class=\"warning\">%,d minutes of this period have no counts, and are left out.</p>\n",
-                                part.missingMinutes()));
+                                part.total().missingMinutes()));
     }
 
     private static String tile(String name, String sign, Answer answer) {

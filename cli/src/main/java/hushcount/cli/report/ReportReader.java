@@ -3,6 +3,7 @@ package hushcount.cli.report;
 import static hushcount.cli.report.OwnRollup.TYPE;
 
 import hushcount.cli.api.Api;
+import hushcount.cli.read.Answer;
 import hushcount.cli.report.Report.Part;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
@@ -36,6 +37,7 @@ final class ReportReader {
         if (parts.isEmpty() || asGiven.hasTotal("the events of every type")) {
             parts.add(asGiven.read(""));
         }
+        Answer.noteOnMissingMinutes(parts.stream().map(Part::total)).ifPresent(notes::add);
         return new Report(subject, days, parts, List.copyOf(notes));
     }
 }

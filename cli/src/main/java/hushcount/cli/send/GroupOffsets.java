@@ -5,6 +5,7 @@ import hushcount.cli.kafka.Kafka;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -33,23 +34,33 @@ final class GroupOffsets implements ConsumerRebalanceListener {
     private final TopicIdentity topic;
     private final Positions positions;
     private final Bookmark bookmark;
+    private final String run;
     private final Refusals refusals;
+    /** These are paused until it is known that their offsets are of the present topic. */
+    private final Set<TopicPartition> unchecked = new HashSet<>();
+
     private String announcedTopicId = "";
     private boolean assigned;
     private int newStarts;
 
     GroupOffsets(
-            Consumer<?, ?> consumer, TopicIdentity topic, Positions positions, Bookmark bookmark, Refusals refusals) {
+            Consumer<?, ?> consumer,
+            TopicIdentity topic,
+            Positions positions,
+            Bookmark bookmark,
+            String run,
+            Refusals refusals) {
         this.consumer = consumer;
         this.topic = topic;
         this.positions = positions;
         this.bookmark = bookmark;
+        this.run = run;
         this.refusals = refusals;
     }
 
     /** False until the group has dealt out its partitions, and while it does so again. */
     boolean isAssigned() {
-        return assigned;
+        return assigned && unchecked.isEmpty();
     }
 
     /** How often the topic was, or may have been, found to be a new one. */
@@ -65,11 +76,90 @@ final class GroupOffsets implements ConsumerRebalanceListener {
         Map<TopicPartition, OffsetAndMetadata> committed = new HashMap<>(consumer.committed(partitions));
         committed.values().removeIf(Objects::isNull);
         partitions.removeAll(committed.keySet());
-        Optional<Map<Integer, Long>> unread = bookmark.read();
-        if (unread.filter(Map::isEmpty).isPresent()) {
-            announceNewTopic();
+        Map<Integer, Bookmark.Spot> spots = bookmark.read();
+        if (!spots.isEmpty() && !topic.isKnown()) {
+            // Other members must still find their own offsets gone, which is their only sign of a new topic.
+            partitions.retainAll(consumer.assignment());
         }
-        return positions.firstOffsets(consumer.beginningOffsets(partitions), committed.values(), unread);
+        Map<TopicPartition, Long> earliest = consumer.beginningOffsets(partitions);
+        return positions.firstOffsets(earliest, committed.values(), unreadOf(earliest, spots));
+    }
+
+    /** By partition, the first offset that the group is not known to have read of the present topic. None if the group is new. */
+    private Optional<Map<Integer, Long>> unreadOf(
+            Map<TopicPartition, Long> earliest, Map<Integer, Bookmark.Spot> spots) {
+        Map<Integer, Long> unread = new HashMap<>();
+        earliest.forEach((partition, first) -> {
+            Bookmark.Spot spot = spots.get(partition.partition());
+            if (spot == null) {
+                return;
+            }
+            if (topic.surelyIs(spot.topicId())) {
+                unread.put(partition.partition(), spot.offset());
+            } else if (!topic.mayHaveBeen(spot.topicId())) {
+                announceNewTopic();
+            } else if (first > 0) {
+                Progress.note(
+                        ("The group has lost its offset in %s. Without a topic id, that looks just like a topic that was"
+                                        + " made again, so all that the partition has deleted is taken for a gap.")
+                                .formatted(TopicRecords.sourceOf(partition)));
+            }
+        });
+        return spots.isEmpty() ? Optional.empty() : Optional.of(unread);
+    }
+
+    /** Lets newly assigned partitions be read, each from where this cluster's records of the present topic end. */
+    void checkAssigned() {
+        if (unchecked.isEmpty()) {
+            return;
+        }
+        startOverIfTopicChanged();
+        Map<Provenance, Map<TopicPartition, OffsetAndMetadata>> committed = committedBy(unchecked);
+        if (committed.containsKey(Provenance.OTHER_RUN)) {
+            returnToBookmark(committed.get(Provenance.OTHER_RUN).keySet());
+        }
+        if (committed.containsKey(Provenance.EARLIER_TOPIC)) {
+            startOver(committed.get(Provenance.EARLIER_TOPIC).keySet());
+        }
+        consumer.resume(Set.copyOf(unchecked));
+        unchecked.clear();
+    }
+
+    private Map<Provenance, Map<TopicPartition, OffsetAndMetadata>> committedBy(Set<TopicPartition> partitions) {
+        Map<Integer, Bookmark.Spot> spots = bookmark.read();
+        return consumer.committed(partitions).entrySet().stream()
+                .filter(offset -> offset.getValue() != null)
+                .collect(Collectors.groupingBy(
+                        offset -> Provenance.of(
+                                offset.getValue(),
+                                topic,
+                                run,
+                                Optional.ofNullable(spots.get(offset.getKey().partition()))),
+                        Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)));
+    }
+
+    /** What another run's connector has read was not sent here. */
+    private void returnToBookmark(Set<TopicPartition> partitions) {
+        Map<Integer, Bookmark.Spot> spots = bookmark.read();
+        consumer.beginningOffsets(partitions).forEach((partition, first) -> {
+            Bookmark.Spot spot = spots.get(partition.partition());
+            long next = spots.isEmpty() ? first : spot != null && topic.mayHaveBeen(spot.topicId()) ? spot.offset() : 0;
+            positions.restartAt(partition, next);
+            consumer.seek(partition, next);
+            Progress.note(
+                    ("The group's offset in %s may be that of another run of the cluster, such as a rehearsal. This one goes on"
+                                    + " from its own, %d.")
+                            .formatted(TopicRecords.sourceOf(partition), next));
+        });
+    }
+
+    boolean areChecked(Set<TopicPartition> partitions) {
+        return Collections.disjoint(partitions, unchecked);
+    }
+
+    /** A group that an earlier release began, or whose offsets were set by hand, may commit nothing for a week. */
+    void noteInBookmark(Set<TopicPartition> partitions) {
+        bookmark.note(committedBy(partitions).getOrDefault(Provenance.TRUSTED, Map.of()));
     }
 
     /**
@@ -81,6 +171,7 @@ final class GroupOffsets implements ConsumerRebalanceListener {
         if (!topic.isKnown()) {
             // This commit would hide that they were gone.
             moveTo(first);
+            newStarts++;
         }
         try {
             commit(first);
@@ -91,7 +182,7 @@ final class GroupOffsets implements ConsumerRebalanceListener {
 
     /** Moves the consumer in partitions that no longer have its offset. Kafka's client would skip a gap in silence. */
     void resume(OffsetOutOfRangeException problem, Positions.GapReport gaps) throws IOException {
-        Map<TopicPartition, OffsetAndMetadata> committed = consumer.committed(problem.partitions());
+        Map<TopicPartition, OffsetAndMetadata> committed = committedInTopic(problem.partitions());
         Map<TopicPartition, Long> earliest = consumer.beginningOffsets(problem.partitions());
         for (var wanted : problem.offsetOutOfRangePartitions().entrySet()) {
             TopicPartition partition = wanted.getKey();
@@ -108,6 +199,16 @@ final class GroupOffsets implements ConsumerRebalanceListener {
         }
     }
 
+    /** Without those that are signed for an earlier topic or another run, which stay until their partition's next commit. */
+    Map<TopicPartition, OffsetAndMetadata> committedInTopic(Set<TopicPartition> partitions) {
+        Map<TopicPartition, OffsetAndMetadata> committed = new HashMap<>(consumer.committed(partitions));
+        committed
+                .values()
+                .removeIf(offset ->
+                        offset == null || Provenance.of(offset, topic, run, Optional.empty()) != Provenance.TRUSTED);
+        return committed;
+    }
+
     private static Optional<Long> cutOf(TopicPartition partition, OffsetOutOfRangeException problem) {
         return problem instanceof LogTruncationException truncation
                 ? Optional.ofNullable(truncation.divergentOffsets().get(partition))
@@ -120,11 +221,15 @@ final class GroupOffsets implements ConsumerRebalanceListener {
         if (!topic.hasChanged()) {
             return false;
         }
+        startOver(consumer.assignment());
+        return true;
+    }
+
+    private void startOver(Set<TopicPartition> partitions) {
         announceNewTopic();
         newStarts++;
-        positions.startOver(consumer.assignment());
-        consumer.assignment().forEach(partition -> consumer.seek(partition, 0));
-        return true;
+        positions.startOver(partitions);
+        partitions.forEach(partition -> consumer.seek(partition, 0));
     }
 
     private void announceNewTopic() {
@@ -152,6 +257,8 @@ final class GroupOffsets implements ConsumerRebalanceListener {
     @Override
     public void onPartitionsAssigned(Collection<TopicPartition> partitions) {
         assigned = true;
+        consumer.pause(partitions);
+        unchecked.addAll(partitions);
     }
 
     /** The next owner would otherwise send again what is in flight here. */
@@ -164,6 +271,7 @@ final class GroupOffsets implements ConsumerRebalanceListener {
     @Override
     public void onPartitionsLost(Collection<TopicPartition> partitions) {
         assigned = false;
+        unchecked.removeAll(partitions);
         positions.forget(partitions);
     }
 
@@ -213,7 +321,6 @@ final class GroupOffsets implements ConsumerRebalanceListener {
         }
         try {
             Map<TopicPartition, OffsetAndMetadata> first = firstOffsets();
-            // Other members must still find their own offsets gone.
             first.keySet().retainAll(gone);
             moveTo(first);
             newStarts++;
@@ -239,7 +346,9 @@ final class GroupOffsets implements ConsumerRebalanceListener {
     }
 
     private void commit(Map<TopicPartition, OffsetAndMetadata> offsets) {
-        consumer.commitSync(offsets, COMMIT_PATIENCE);
+        Map<TopicPartition, OffsetAndMetadata> marked = new HashMap<>(offsets);
+        marked.replaceAll((_, offset) -> Mark.signed(offset, Mark.Signature.of(topic, run)));
+        consumer.commitSync(marked, COMMIT_PATIENCE);
         bookmark.note(offsets);
     }
 

@@ -4,6 +4,10 @@ import hushcount.formats.Json;
 import hushcount.server.identity.Sha256;
 import java.nio.ByteBuffer;
 import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +19,15 @@ import org.jspecify.annotations.Nullable;
  */
 record Mark(String options) {
     private static final String NAME = "hushcount";
+    private static final Pattern SIGNATURE = Pattern.compile(NAME + " kafka=(\\S+) topic=(\\S+) run=(\\S*)");
     private static final int DIGEST_CHARACTERS = 16;
+
+    /** What a commit was for; see {@link Provenance}. */
+    record Signature(String kafka, String topicId, String run) {
+        static Signature of(TopicIdentity topic, String run) {
+            return new Signature(digest(List.of(topic.kafkaCluster())), topic.id(), run);
+        }
+    }
 
     static String digest(Collection<?> options) {
         return Sha256.of(ByteBuffer.wrap(Json.write(options))).substring(0, DIGEST_CHARACTERS);
@@ -29,18 +41,34 @@ record Mark(String options) {
         return new OffsetAndMetadata(offset.offset(), offset.leaderEpoch(), NAME);
     }
 
+    /** The offset must be {@link #plain} or {@link #held}. */
+    static OffsetAndMetadata signed(OffsetAndMetadata marked, Signature by) {
+        String metadata = "%s kafka=%s topic=%s run=%s%s"
+                .formatted(NAME, by.kafka, by.topicId, by.run, marked.metadata().substring(NAME.length()));
+        return new OffsetAndMetadata(marked.offset(), marked.leaderEpoch(), metadata);
+    }
+
+    /** Empty if Kafka's tools or a release before 7.0.0 committed it. */
+    static Optional<Signature> signatureOf(OffsetAndMetadata committed) {
+        return Optional.of(SIGNATURE.matcher(committed.metadata()))
+                .filter(Matcher::lookingAt)
+                .map(parts -> new Signature(parts.group(1), parts.group(2), parts.group(3)));
+    }
+
     OffsetAndMetadata held(OffsetAndMetadata offset, long firstUnread) {
-        return new OffsetAndMetadata(offset.offset(), offset.leaderEpoch(), heldPrefix() + firstUnread);
+        return new OffsetAndMetadata(offset.offset(), offset.leaderEpoch(), NAME + heldPrefix() + firstUnread);
     }
 
     /** 0 unless these very options held the offset back. Others might have found events in the same records. */
     long firstUnread(@Nullable OffsetAndMetadata committed) {
-        return committed != null && committed.metadata().startsWith(heldPrefix())
-                ? Long.parseLong(committed.metadata().substring(heldPrefix().length()))
-                : 0;
+        int at = committed == null ? -1 : committed.metadata().indexOf(heldPrefix());
+        return committed == null || at < 0
+                ? 0
+                : Long.parseLong(
+                        committed.metadata().substring(at + heldPrefix().length()));
     }
 
     private String heldPrefix() {
-        return NAME + " options=" + options + " first-unread=";
+        return " options=" + options + " first-unread=";
     }
 }

@@ -101,8 +101,13 @@ final class Positions {
     /** The group is owed all of a topic that was made again, so what is already deleted from it shows as a gap. */
     void startOver(Collection<TopicPartition> assigned) {
         isTopicNew = true;
-        forget(assigned);
-        assigned.forEach(partition -> cursorOf(partition).pass(new OffsetAndMetadata(0), false));
+        assigned.forEach(partition -> restartAt(partition, 0));
+    }
+
+    /** The next commit replaces the group's offset with this one. */
+    void restartAt(TopicPartition partition, long offset) {
+        forget(Set.of(partition));
+        cursorOf(partition).pass(new OffsetAndMetadata(offset), false);
     }
 
     void forget(Collection<TopicPartition> partitions) {
@@ -133,7 +138,13 @@ final class Positions {
 
     /** A step without a final receipt stays first, so that nothing after it is ever committed. */
     private void awaitFirstReceipt() {
-        if (waiting.getFirst().receipt.join() != Receipt.FINAL) {
+        Receipt receipt = waiting.getFirst().receipt.join();
+        if (receipt == Receipt.EARLY) {
+            throw new Failure(
+                    "100 records in a row were early, so the offsets stay before the last of them. Check their times and"
+                            + " zone, and run the command again once their time has come, or give --refused to keep them and go on.");
+        }
+        if (receipt != Receipt.FINAL) {
             throw new Failure(
                     "some records got no verdict, so their offsets are not committed. Run the command again.");
         }

@@ -7,13 +7,15 @@ public enum Receipt {
     /** Each has a final verdict, and the refused ones are reported. */
     FINAL,
     /** Some have no verdict, or one that a wrong option may have caused, so their source must not forget them. */
-    NO_VERDICT;
+    NO_VERDICT,
+    /** So many in a row were early that a clock or a zone is wrong. They would count later, and are kept nowhere else. */
+    EARLY;
 
     public CompletableFuture<Receipt> atOnce() {
         return CompletableFuture.completedFuture(this);
     }
 
     Receipt and(Receipt later) {
-        return this == FINAL ? later : NO_VERDICT;
+        return this == FINAL ? later : this;
     }
 }

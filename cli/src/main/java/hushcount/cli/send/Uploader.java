@@ -2,6 +2,8 @@ package hushcount.cli.send;
 
 import hushcount.cli.api.Failure;
 import hushcount.client.HushcountClient;
+import hushcount.wire.Verdict;
+import hushcount.wire.Verdicts;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Collection;
@@ -11,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** Batches records from any source, and reports the refused ones in the order of the input. For one thread. */
@@ -20,6 +23,9 @@ public final class Uploader implements Destination {
     /** What a batch leaves behind while it waits for an earlier one. */
     private static final int BYTES_PER_BATCH = 256;
 
+    /** A stray time must not stop a connector. */
+    private static final int MANY_EARLY = 100;
+
     private static final long THINNING_GAP_MILLIS = 100;
 
     private final HushcountClient client;
@@ -28,6 +34,7 @@ public final class Uploader implements Destination {
     private final Semaphore room = new Semaphore(ROOM_BYTES);
     private final Set<Sent> unjudged = ConcurrentHashMap.newKeySet();
     private final Set<List<String>> foundFields = ConcurrentHashMap.newKeySet();
+    private final AtomicLong earlyInARow = new AtomicLong();
     private @Nullable Batch batch;
     private CompletableFuture<Receipt> accounted = Receipt.FINAL.atOnce();
 
@@ -109,9 +116,10 @@ public final class Uploader implements Destination {
         return Failure.unlessInterrupted(() -> client.send(full.buffer())).thenCompose(verdicts -> {
             totals.add(verdicts);
             Receipt receipt = full.settle(verdicts);
-            return receipt == Receipt.NO_VERDICT && full.refillForNewFields()
+            return receipt == Receipt.NO_VERDICT && full.refillAfter(verdicts)
                     ? judge(full)
-                    : CompletableFuture.completedFuture(new Judged(receipt.and(checkNewFields(full)), full.refused()));
+                    : CompletableFuture.completedFuture(
+                            new Judged(receipt.and(checkNewFields(full)).and(checkTimes(verdicts)), full.refused()));
         });
     }
 
@@ -122,6 +130,13 @@ public final class Uploader implements Destination {
         }
         boolean inDoubt = full.lostEvent() && !refusals.needsRecords() && !foundFields.contains(full.fields());
         return inDoubt ? Receipt.NO_VERDICT : Receipt.FINAL;
+    }
+
+    private Receipt checkTimes(Verdicts verdicts) {
+        int early = verdicts.count(Verdict.EARLY);
+        boolean hasOthers = early + verdicts.count(Verdict.INVALID) < verdicts.size();
+        long inARow = earlyInARow.updateAndGet(before -> hasOthers ? 0 : before + early);
+        return inARow >= MANY_EARLY && !refusals.needsRecords() ? Receipt.EARLY : Receipt.FINAL;
     }
 
     private Receipt account(Receipt before, Judged judged) {

@@ -85,13 +85,19 @@ class OfflineIT {
         Files.writeString(work.resolve("rollup.toml"), "rollups = [{key = ['track'], share = 0.5}]");
 
         // A new release is a known key on the days around its date, whatever was played.
-        Files.writeString(work.resolve("titles.csv"), "track,title,released\nb,Everywhere,2026-03-06\n");
+        // The stray event of the 8th moves the clock past the other's date.
+        Files.writeString(
+                work.resolve("titles.csv"), "track,title,released\nb,Everywhere,2026-03-06\na,Secret,2026-03-08\n");
 
         Cli.Run run = replayDays("out", "--config", "rollup.toml", "--catalogue", "titles.csv");
 
         assertThat(run.err()).contains("2025-01-29 to 2999-06-01", "--from");
         assertWritten("out", "2026-03-05", "2026-03-06", "2026-03-07");
         assertThat(work.resolve("out/by-track").toFile().list()).hasSize(3);
+        assertThat(work.resolve("out/2026-03-05T2359Z.ndjson"))
+                .content()
+                .contains("\"a\"")
+                .doesNotContain("Secret");
         assertThat(counts("2026-03-07T2359Z")).isEmpty();
         assertThat(counts("by-track/2026-03-07T2359Z")).hasSize(1);
         assertThat(work.resolve("out/by-track/2026-03-07T2359Z.ndjson"))
@@ -171,6 +177,8 @@ class OfflineIT {
                     "nodes/n1");
             ProcessHandle running = DirectoryLock.holder(node).orElseThrow();
 
+            // As a service manager does, if it has no patience.
+            children.forEach(ProcessHandle::destroy);
             run.process().destroyForcibly();
 
             // An orphan that nobody has reaped yet counts as alive, but has no command.

@@ -28,7 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Under real noise, what PostgreSQL holds is what the cluster answers. It also runs the SQL of the guide. */
+/** Under real noise, what PostgreSQL holds is what the cluster answers. It also checks the guide's week and skip rate, and GuideTest its other queries. */
 class PostgresIT {
     private static final String ANSWER = "figure, low, high, quality";
 
@@ -158,10 +158,24 @@ class PostgresIT {
                 .map(line -> lineOf(Json.MAPPER.readTree(line), false, "region"))
                 .toList();
         assertThat(week).hasSize(2);
-        assertThat(answers.getFirst().stream().map(row -> row.replaceFirst("\\|[0-9]+$", "")))
+        assertThat(answers.getFirst().stream().map(row -> row.replaceFirst("\\|[0-9]+\\|[0-9nul]+$", "")))
                 .containsExactlyInAnyOrderElementsOf(
                         Stream.concat(week.stream(), Stream.of("null|null|null|null|unknown"))
                                 .toList());
+        assertThat(answers.getFirst().getFirst()).endsWith("|2|1410");
+        assertThat(rows(blocks.getFirst().replace("hushcount_in(parts, region)", "parts")))
+                .as("as 6.0.0's guide has it")
+                .isEqualTo(answers.getFirst());
+        assertThat(answers.get(1))
+                .hasSize(3)
+                .allMatch(row -> row.contains("|null|null|null|") && row.contains("lacks"));
+        JsonNode ratio = analyst()
+                .read("/v1/ratio?track=hit&type=skip&over.type=play&since=1d&minute=2026-03-06")
+                .require();
+        assertThat(rows(blocks.get(1).replace("2026-03-02", "2026-03-06")))
+                .filteredOn(row -> row.startsWith("Robert"))
+                .singleElement()
+                .satisfies(row -> assertIsRatio(row.substring(row.indexOf('|') + 1), ratio));
         assertThat(database.rows("harbour", "public", blocks.getFirst())).isEqualTo(answers.getFirst());
         assertThat(database.rows("harbour", "public", "SELECT DISTINCT track FROM latest"))
                 .contains("hit", "moved")
@@ -172,14 +186,10 @@ class PostgresIT {
         JsonNode ratio = analyst()
                 .read("/v1/ratio?track=hit&type=skip&over.type=play&since=1d&minute=2026-03-06")
                 .require();
-        String[] divided = database.rows("hushcount", "by_type", """
+        assertIsRatio(database.rows("hushcount", "by_type", """
                         SELECT (hushcount_ratio(hushcount_sum(parts) FILTER (WHERE type = 'skip'),
                                                 hushcount_sum(parts) FILTER (WHERE type = 'play'))).*
-                        FROM label_daily WHERE track = 'hit' AND day = '2026-03-06'""").getFirst().split("\\|", -1);
-        assertThat(Stream.of(divided).limit(3).map(Double::valueOf))
-                .containsExactlyElementsOf(Stream.of("ratio", "ratio_low", "ratio_high")
-                        .map(name -> ratio.required(name).asDouble())
-                        .toList());
+                        FROM label_daily WHERE track = 'hit' AND day = '2026-03-06'""").getFirst(), ratio);
 
         cli.run("export", "--to", database.url("regions"), "--key=region", "--from=2026-03-06")
                 .ok();
@@ -195,6 +205,13 @@ class PostgresIT {
                             .map(line -> lineOf(Json.MAPPER.readTree(line), true, "region"))
                             .toList());
         }
+    }
+
+    private static void assertIsRatio(String row, JsonNode ratio) {
+        assertThat(Stream.of(row.split("\\|", -1)).limit(3).map(Double::valueOf))
+                .containsExactlyElementsOf(Stream.of("ratio", "ratio_low", "ratio_high")
+                        .map(name -> ratio.required(name).asDouble())
+                        .toList());
     }
 
     private void mistakesAreRefused() {
@@ -228,7 +245,7 @@ class PostgresIT {
 
     private static String lineOf(JsonNode row, boolean ofListeners, String... fields) {
         Object[] key = Stream.of(fields).map(field -> row.get(field).asString()).toArray();
-        return Arrays.stream(Answer.of(row, ofListeners).cellsAfter(false, key))
+        return Arrays.stream(Answer.of(row, ofListeners).cellsAfter(Answer.Extras.NONE, key))
                 .map(String::valueOf)
                 .collect(Collectors.joining("|"));
     }

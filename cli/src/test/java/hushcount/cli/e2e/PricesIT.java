@@ -31,7 +31,7 @@ import tools.jackson.databind.JsonNode;
 class PricesIT {
     private static final Instant MIDNIGHT = Instant.parse("2026-03-07T00:00:00Z");
     private static final Instant EVE = MIDNIGHT.minus(ofMinutes(66));
-    private static final int TRACKS = 40;
+    private static final int TRACKS = 100;
     private static final int CROWD = 170;
 
     @TempDir
@@ -42,7 +42,7 @@ class PricesIT {
         try (LocalCluster cluster = LocalCluster.builder(work.resolve("cluster"))
                 .nodes(3)
                 .settings(SettingsToml.parse(
-                        "privacy.epsilon = 20.0\ncaps.expected_events = 2\nestimate = {share = 0.2, by = []}"))
+                        "privacy.epsilon = 34.0\ncaps.expected_events = 18\nestimate = {share = 0.2, by = []}"))
                 .testClock(EVE)
                 .javaOptions(LocalCluster.QUICK_START, FixedSecrets.javaOption())
                 .start()) {
@@ -75,7 +75,7 @@ class PricesIT {
             cluster.setClock(MIDNIGHT);
             JsonNode privacy =
                     cluster.api(Role.ANALYST).read("/v1/privacy?day=2026-03-07").require();
-            assertThat(privacy.required("mean_price").asDouble()).isBetween(1.31, 2.0);
+            assertThat(privacy.required("mean_price").asDouble()).isBetween(1.1, 1.3);
             assertThat(privacy.required("known_key_stddevs").asDouble())
                     .as("after a day that refused nothing")
                     .isLessThan(9);
@@ -88,7 +88,7 @@ class PricesIT {
             List<JsonNode> chart = rows(cluster.api(Role.ANALYST), "chart");
             List<JsonNode> rare = rows(cluster.api(Role.ANALYST), "rare");
             double stddevAtPriceOne = rare.getFirst().required("stddev").asDouble();
-            assertThat(afforded).isLessThan(TRACKS * 2 / 3);
+            assertThat(afforded).isLessThan(TRACKS * 3 / 4);
             assertThat(chart.stream()
                             .limit(afforded)
                             .mapToDouble(row -> Math.pow(

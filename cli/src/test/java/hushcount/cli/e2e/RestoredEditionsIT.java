@@ -70,6 +70,9 @@ class RestoredEditionsIT {
             drill.restartAll(drill::putFolderBack);
             drill.awaitWithheld("are copies");
             drill.pushClock(drill.now().plus(ofHours(1)));
+            Path feed = Files.writeString(work.resolve("feed.csv"), "track,album\nt4,Fourth\n");
+            drill.run("admin", "catalogue", "store", feed).failsWith("no change of the catalogue");
+            drill.run("admin", "abandon-day").ok();
             addToCatalogue(drill, "t4,Fourth");
 
             drill.run("admin", "recover", "--backup", "backups", "--confirm", "restore,abandon-day,give-up-days")

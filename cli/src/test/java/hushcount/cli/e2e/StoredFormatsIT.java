@@ -37,7 +37,7 @@ import tools.jackson.databind.JsonNode;
 
 /**
  * What each released format stored must open and read the same. Never change or delete a zip file: when a format changes,
- * add a pair with {@code -Dformats.add=v6}. 3.0.0 wrote {@code v3-preferred-keys.zip} that way too, with self-set caps,
+ * add a pair with {@code -Dformats.add=v7}. 3.0.0 wrote {@code v3-preferred-keys.zip} that way too, with self-set caps,
  * {@code caps.prefer_known_keys} and no rollup, so its open day has preferred keys.
  */
 class StoredFormatsIT {

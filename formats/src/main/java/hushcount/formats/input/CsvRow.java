@@ -15,6 +15,7 @@ final class CsvRow {
     private final Input input;
     private final boolean isOneLine;
     private final boolean isDump;
+    private final boolean takesLists;
     private final boolean escapesQuotes;
     private final OpenQuotes openQuotes;
     private final int[] starts = new int[MOST_COLUMNS];
@@ -38,6 +39,7 @@ final class CsvRow {
         isOneLine = layout.hasOneLineRows();
         isDump = layout.has(CsvHabit.BACKSLASHES);
         escapesQuotes = layout.has(CsvHabit.BACKSLASH_QUOTES);
+        takesLists = layout.takesArrays();
         this.openQuotes = openQuotes;
         this.input = input;
     }
@@ -184,9 +186,10 @@ final class CsvRow {
         byte[] bytes = input.bytes();
         int end = input.start() + ends[cell];
         int count = 0;
+        boolean unescapes = isDump && !isDumpsNull(cell) && !(takesLists && isClickHousesList(cell));
         for (int at = input.start() + starts[cell]; at < end && count <= ParsedEvent.MOST_VALUE_BYTES; at++) {
             byte b = bytes[at];
-            if (b == '\\' && at + 1 < end && isDump && !isDumpsNull(cell)) {
+            if (b == '\\' && at + 1 < end && unescapes) {
                 int control = "0abtnvfr".indexOf(bytes[++at]);
                 b = control < 0 ? bytes[at] : (byte) "\0\7\b\t\n\13\f\r".charAt(control);
             } else if (quoted[cell]
@@ -196,6 +199,12 @@ final class CsvRow {
             value.bytes[count++] = b;
         }
         value.length = count;
+    }
+
+    /** Only the names inside are escaped, which the reader of lists undoes. In ClickHouse's text, the quote would be escaped. */
+    private boolean isClickHousesList(int cell) {
+        int bytes = ends[cell] - starts[cell];
+        return bytes > 2 && byteOf(cell, 0) == '[' && byteOf(cell, 1) == '\'' && byteOf(cell, bytes - 1) == ']';
     }
 
     private boolean isDumpsNull(int cell) {

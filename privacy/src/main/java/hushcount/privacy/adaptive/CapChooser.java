@@ -8,6 +8,7 @@ import hushcount.privacy.Parameters;
 import hushcount.privacy.Rise;
 import hushcount.privacy.SamplerError;
 import hushcount.privacy.SelfSetting;
+import hushcount.privacy.Tree;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.util.List;
@@ -24,6 +25,12 @@ public final class CapChooser {
     /** A day whose traffic began later than this minute says only how heavy its listeners are at least. */
     public static final int LATEST_START_OF_WHOLE_DAY = 6 * 60;
 
+    /** The first minute after that with little noise. */
+    public static final int MORNING = 12 * Tree.ANCHOR_SPAN - 1;
+
+    /** Any audience has more of a day's listeners by then, whatever its time zones. */
+    private static final double LEAST_IN_MORNING = 0.02;
+
     /** They suit an ordinary service, with some tens of events a listener. */
     private static final int FIRST_POINTS = 240;
 
@@ -36,7 +43,7 @@ public final class CapChooser {
     /** The sampler's error must be paid for as if the caps had risen as far as they may. It gets this share of epsilon. */
     private static final double MOST_EPSILON_FOR_RISES = 0.01;
 
-    private static final int LEAST_POINTS = 48;
+    static final int LEAST_POINTS = 48;
     static final int MOST_POINTS = 64_000;
 
     /** The points rise until they refuse this share of the demand. With {@code per_key}, that is about 30% of events. */
@@ -112,6 +119,11 @@ public final class CapChooser {
         this.memory = memory;
     }
 
+    /** Whether a day's traffic had begun by its {@link #MORNING}, going by the published number of its listeners then. */
+    public static boolean beganEarly(long listenersInMorning, Activity day) {
+        return (double) listenersInMorning >= LEAST_IN_MORNING * (double) day.everyone();
+    }
+
     /** The settings with the day's caps. Fixed caps stay as they are. */
     public static Parameters choose(Parameters settings, @Nullable Yesterday yesterday, Memory memory) {
         SelfSetting given = settings.caps().selfSetting();
@@ -181,9 +193,9 @@ public final class CapChooser {
         // A first rise comes soon after the traffic begins, which may be long after the cluster did.
         boolean whole = yesterday.whole
                 && (yesterday.rises.isEmpty() || yesterday.rises.getFirst().minute() <= LATEST_START_OF_WHOLE_DAY);
-        // One quiet day, or an outage, must not leave the next with far too little. But a guess gives way to a whole
-        // day's measurement.
-        double least = !whole ? points : wasUnmeasured ? 0 : points / 2.0;
+        // One quiet day, or an outage, must not leave the next with far too little.
+        double least = whole ? points / 2.0 : points;
+        // Points that a rise has only guessed at give way to a whole day's measurement.
         double fallen = whole && !yesterday.rises.isEmpty()
                 ? yesterday.caps.points()
                 : Math.max(least, HALF_A_LEVEL * pointsFor(activity, REFUSED_WHEN_FALLING));

@@ -158,13 +158,14 @@ public final class KnownKeys {
      */
     public void lookUp(LookUps lookUps, Supplier<Stream<String>> catalogue, long items) {
         if (!parameters.caps().canHavePrices()
+                || lookUps.before().parameters().lookups() != Lookups.ANY
                 || !hasMainKeyOf(lookUps.before())
                 || !fieldsOf(0).contains(itemField)) {
             return;
         }
         List<Ranked<List<String>>> markets = listedMarkets(0);
         // The catalogue adds only the smallest keys, whose rows are the least often right.
-        if (!mainThreshold.isHighest() && parameters.versions().allowsStrongPrices()) {
+        if (!mainThreshold.isHighest()) {
             find(
                     lookUps,
                     markets.stream().flatMap(market -> catalogue.get().map(item -> encode(0, item, market.value))),

@@ -17,7 +17,7 @@ import java.util.stream.IntStream;
  *
  * <p>Most events fall on keys that are far too small to read, or so large that they have accuracy to spare. Less noise is worth
  * most to the keys between those. Their prices are paid for with more points, and so with more noise on every other key.
- * journal/prices-by-key.md has the measurements behind the limits.
+ * journal/prices-by-key.md and journal/bugs/A2712.md have the measurements behind the limits.
  */
 public final class PriceChooser {
     /** It remembers 8 bytes of each. Further keys keep the price 1. */
@@ -26,22 +26,11 @@ public final class PriceChooser {
     /** Every node keeps each retained day's table, which then takes 3.4 MB. */
     private static final int MOST_PRICED_KEYS = 1 << 20;
 
-    /**
-     * @param meanPrice a key that nobody expected has the root of this times the noise of a day without prices, and is read later
-     * @param highestStep higher ones gain nothing more, and would use up the points of a listener who keeps to such keys
-     */
-    private record Limits(double meanPrice, int highestStep) {
-        /** Prices up to 11. */
-        static final Limits STRONG = new Limits(2, 14);
+    /** A key that nobody expected has the root of this times the noise of a day without prices, and is read later. */
+    private static final double MOST_MEAN_PRICE = 1.3;
 
-        /** Up to 5.7. Heavy listeners gain nothing from more, and the points that pay for it would cost ledgers memory. */
-        static final Limits MILD = new Limits(1.3, 10);
-
-        static Limits of(Parameters day) {
-            boolean staysExact = STRONG.meanPrice * day.caps().points() <= Caps.MOST_EXACT_POINTS;
-            return staysExact && day.versions().allowsStrongPrices() ? STRONG : MILD;
-        }
-    }
+    /** A price of 2. Listeners who keep to dearer keys would be refused so often that those keys read far too low. */
+    private static final int HIGHEST_STEP = 4;
 
     /** A reader prepares a filter for each price, so only every other step is used. */
     private static final int STEP_DISTANCE = 2;
@@ -129,15 +118,14 @@ public final class PriceChooser {
      * @param refused the share of the events that the caps are expected to refuse
      */
     Choice choose(Parameters day, double countedEvents, ListingThreshold listing, double refused) {
-        Limits limits = Limits.of(day);
-        Caps dearest = day.caps().priced(limits.meanPrice);
+        Caps dearest = day.caps().priced(MOST_MEAN_PRICE);
         if (keyCount == 0
                 || dearest.points() > CapChooser.MOST_POINTS
                 || day.tryCaps(dearest).isEmpty()) {
             return Choice.NONE;
         }
         double events = Math.max(countedEvents, DoubleStream.of(eventsByClass).sum());
-        return new Search(limits, Calibration.of(day).scale(0), events, listing, refused)
+        return new Search(day.caps().points(), Calibration.of(day).scale(0), events, listing, refused)
                 .best()
                 .map(ladder -> new Choice(tableOf(ladder), ladder.meanPrice))
                 .orElse(Choice.NONE);
@@ -145,7 +133,7 @@ public final class PriceChooser {
 
     /** Lagrange's method: at a given worth of a point, each class buys the price that gains it most beyond what that costs. */
     private final class Search {
-        private final Limits limits;
+        private final int points;
         private final double scale;
         private final double events;
         private final ListingThreshold listing;
@@ -154,35 +142,40 @@ public final class PriceChooser {
         /** By class and step: the useful share of a key's day, if the mean price is the highest allowed. */
         private final double[][] shares;
 
-        Search(Limits limits, double scale, double events, ListingThreshold listing, double refused) {
-            this.limits = limits;
-            shares = new double[CLASSES][limits.highestStep + 1];
+        Search(int points, double scale, double events, ListingThreshold listing, double refused) {
+            this.points = points;
+            shares = new double[CLASSES][HIGHEST_STEP + 1];
             this.scale = scale;
             this.events = events;
             this.listing = listing;
             this.refused = refused;
             usedClasses()
-                    .forEach(each -> Arrays.setAll(shares[each], step -> usefulShare(each, step, limits.meanPrice)));
+                    .forEach(each -> Arrays.setAll(shares[each], step -> usefulShare(each, step, MOST_MEAN_PRICE)));
         }
 
         Optional<Ladder> best() {
             double withoutPrices = forecast(new int[CLASSES]).usefulEvents;
             return DoubleStream.iterate(1, worth -> worth > 0.005, worth -> worth / 1.03)
                     .mapToObj(this::ladderAt)
-                    .filter(ladder -> ladder.meanPrice <= limits.meanPrice && pricedKeys(ladder) <= MOST_PRICED_KEYS)
+                    .filter(ladder -> ladder.meanPrice <= MOST_MEAN_PRICE && pricedKeys(ladder) <= MOST_PRICED_KEYS)
                     .filter(ladder -> ladder.usefulEvents > WORTHWHILE_GAIN * withoutPrices)
                     .max(Comparator.comparingDouble(Ladder::usefulEvents));
+        }
+
+        /** Whatever they play, listeners can afford as much as on a day with the least points, so a long album still fits. */
+        private boolean isAffordable(int step) {
+            return step == 0 || (step <= HIGHEST_STEP && points >= Prices.priceOf(step) * CapChooser.LEAST_POINTS);
         }
 
         private Ladder ladderAt(double worthOfPoint) {
             int[] steps = new int[CLASSES];
             usedClasses()
-                    .forEach(each -> steps[each] = IntStream.iterate(
-                                    0, step -> step <= limits.highestStep, step -> step + STEP_DISTANCE)
-                            .boxed()
-                            .max(Comparator.comparingDouble(
-                                    step -> shares[each][step] - worthOfPoint * Prices.priceOf(step)))
-                            .orElseThrow());
+                    .forEach(each ->
+                            steps[each] = IntStream.iterate(0, this::isAffordable, step -> step + STEP_DISTANCE)
+                                    .boxed()
+                                    .max(Comparator.comparingDouble(
+                                            step -> shares[each][step] - worthOfPoint * Prices.priceOf(step)))
+                                    .orElseThrow());
             return forecast(steps);
         }
 

@@ -114,8 +114,13 @@ public record DelayedEvents(Noisy counted, Noisy movedIn, Noisy movedOut, Noisy 
         return hasMany() || withBacklogs().hasMany();
     }
 
+    /** Whether many moved out of it, whatever moved in. */
+    public boolean haveManyLeft() {
+        return isMany(movedOut) || isMany(movedOut.plus(backlogOut));
+    }
+
     /**
-     * The same for a group. One that is too small to show a delay shares everyone's, and one that is large enough to rule it
+     * The same as {@link #areMany} for a group. One that is too small to show a delay shares everyone's, and one that is large enough to rule it
      * out does not, so an outage in one country leaves the other large ones unmarked.
      */
     public boolean areManyBeside(DelayedEvents everyones) {

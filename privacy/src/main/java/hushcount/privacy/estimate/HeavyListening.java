@@ -74,16 +74,21 @@ public final class HeavyListening {
                 : OptionalDouble.empty();
     }
 
-    /** The events refused for want of points, for each counted one. It errs low, since pacing refuses before points run out. */
-    public double ratioForPoints(int minute) {
+    /** In priced points, without the levels that are lost in the noise. From version 3 on. */
+    public Activity at(int minute) {
         double noise = calibration.stddev(Activity.KEY_INDEX, minute);
-        Activity activity = new Activity(
+        return new Activity(
                 IntStream.range(0, Activity.LEVELS)
                         .mapToLong(level -> levels.tally(level, minute))
                         .map(listeners -> (double) listeners > Interval.Z_95 * noise ? listeners : 0)
                         .boxed()
                         .toList(),
                 noise);
+    }
+
+    /** The events refused for want of points, for each counted one. It errs low, since pacing refuses before points run out. */
+    public double ratioForPoints(int minute) {
+        Activity activity = at(minute);
         int points = calibration.parameters().caps().points();
         double unthinned = calibration.parameters().caps().paced() ? Pacing.unthinnedShare(minute) : 1;
         double spent = activity.demandBetween(0, unthinned * points);

@@ -145,11 +145,11 @@ class CapChooserTest {
     }
 
     @Test
-    void aGuessGivesWayToAWholeDayHoweverLight() {
+    void aGuessFallsByAtMostHalfHoweverLightTheDay() {
         Caps guess = CapChooser.firstDay(Parameters.DEFAULT).caps();
         Activity light = published(demands(3), 10, 0);
 
-        assertThat(after(new Yesterday(guess, light, true)).points()).isEqualTo(48);
+        assertThat(after(new Yesterday(guess, light, true)).points()).isEqualTo(120);
         assertThat(after(new Yesterday(guess, light, false)).points()).isEqualTo(guess.points());
     }
 

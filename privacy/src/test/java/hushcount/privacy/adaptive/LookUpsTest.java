@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import hushcount.privacy.Activity;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.KeyCodec;
+import hushcount.privacy.Lookups;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.Prices;
-import hushcount.privacy.RuleVersions;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -63,15 +63,32 @@ class LookUpsTest {
     }
 
     @Test
-    void theCatalogueIsLeftOutIfNoRightRowsAreToSpareOrNodesOfRelease5MayRun() {
+    void theCatalogueIsLeftOutIfNoRightRowsAreToSpare() {
         KnownKeys strained = afterTwoMarkets(DAY);
         strained.addRefusedShare(BEFORE, 0.2, null);
-        for (KnownKeys known : List.of(strained, afterTwoMarkets(DAY.withVersions(new RuleVersions(3, 5))))) {
-            lookedUp.clear();
-            known.lookUp(counting(Prices.NONE, _ -> 4), () -> Stream.of("near"), 1);
+        strained.lookUp(counting(Prices.NONE, _ -> 4), () -> Stream.of("near"), 1);
 
-            assertThat(lookedUp).containsExactlyInAnyOrder("hit DE", "local US");
-        }
+        assertThat(lookedUp).containsExactlyInAnyOrder("hit DE", "local US");
+    }
+
+    @Test
+    void nothingIsLookedUpInADayThatShowedOnlyListedKeys() {
+        Calibration listedOnly = Calibration.of(Parameters.of(
+                2,
+                1e-9,
+                Lookups.LISTED,
+                DAY.caps().fixed(),
+                DAY.keys().getFirst().fields(),
+                List.of()));
+        List<byte[]> asked = new ArrayList<>();
+
+        afterTwoMarkets(DAY)
+                .lookUp(
+                        new LookUps(listedOnly, Prices.NONE, (keys, _) -> asked.addAll(keys)),
+                        () -> Stream.of("near"),
+                        1);
+
+        assertThat(asked).isEmpty();
     }
 
     @Test

@@ -25,6 +25,6 @@ public interface ControllerClient {
     /** The body of {@code GET /v1/challenge}. The future fails with {@link Refusal} unless the cluster may lack its tokens. */
     CompletableFuture<JsonNode> challenge();
 
-    /** How much longer a proof of the authority's key stands in for an operator's token; zero if it does not. */
+    /** Positive if a proof of the authority's key stands in for an operator's token, which it does for one request. */
     CompletableFuture<Duration> standIn(String proof);
 }

@@ -36,6 +36,11 @@ public record Ticket(long version, int minute, long nonce) {
                 Long.parseUnsignedLong(parts.group(3), 16));
     }
 
+    /** For an upload with this checksum, so that another one which is sent with the same ticket does not pass for its repeat. */
+    public Ticket forContent(long checksum) {
+        return new Ticket(version, minute, nonce ^ checksum);
+    }
+
     @Override
     public String toString() {
         return version + "-" + minute + "-" + Long.toHexString(nonce);

@@ -38,6 +38,8 @@ public record Trouble(
         /** The same, and the settings, tokens and catalogue went back too. */
         ROLLED_BACK,
         AWAITS_STORE,
+        /** Another run of the cluster has taken the store's folder over. */
+        REPLACED,
         /** Ledger shards have a majority, which waits to hear from silent nodes. */
         AWAITS_SILENT_NODES,
         LEDGER_WITH_ONE_COPY,
@@ -51,7 +53,7 @@ public record Trouble(
 
         public boolean isHalt() {
             return switch (this) {
-                case UNCLAIMED, EMPTIED, UNBEGUN, BEGUN_BEFORE, COPIED, DAY_SPOILED, ROLLED_BACK -> true;
+                case UNCLAIMED, EMPTIED, UNBEGUN, BEGUN_BEFORE, COPIED, DAY_SPOILED, ROLLED_BACK, REPLACED -> true;
                 default -> false;
             };
         }

@@ -85,7 +85,7 @@ record CatalogueBackups(CatalogueStore store) {
                     return;
                 }
             }
-            store.store(operator, stored, null, draft -> Files.move(opened, draft));
+            store.store(operator, stored, () -> null, draft -> Files.move(opened, draft));
         } finally {
             Files.deleteIfExists(opened);
         }
@@ -118,7 +118,7 @@ record CatalogueBackups(CatalogueStore store) {
         store.store(
                 operator,
                 newer.stored.plusMillis(1),
-                null,
+                () -> null,
                 draft -> CatalogueWriter.merge(draft, newer.catalogue, older, gained, store::requireRoom));
         return true;
     }

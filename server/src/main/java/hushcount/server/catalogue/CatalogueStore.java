@@ -4,6 +4,7 @@ import hushcount.server.admin.Ticket;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Where a node finds the cluster's catalogue, and replaces it. */
@@ -26,7 +27,8 @@ public interface CatalogueStore extends LocalFiles {
      * Blocks until the change would survive the loss of any node. Throws {@link hushcount.server.admin.Refusal}.
      *
      * @param restoredFrom when a backup's catalogue was first stored: it replaces only an older one. Null for a new one.
+     * @param ticket is asked once the draft is written
      */
-    void store(String operator, @Nullable Instant restoredFrom, @Nullable Ticket ticket, Draft draft)
+    void store(String operator, @Nullable Instant restoredFrom, Supplier<@Nullable Ticket> ticket, Draft draft)
             throws IOException;
 }

@@ -90,6 +90,15 @@ public final class CatalogueWriter implements CatalogueInput.Sink, Closeable {
     /** Takes over from the replaced catalogue what reads of the days that were counted with these editions need. */
     public void finish(Catalogue replaced, Set<String> countedWith) throws IOException {
         boolean continues = !field.isEmpty() && replaced.field().equals(field);
+        if (!continues
+                && countedWith.stream()
+                        .anyMatch(edition -> replaced.edition(edition).isPresent())) {
+            throw new Refusal(
+                    409,
+                    ("The catalogue was not stored: earlier days were counted with records of %s, which one of %s cannot keep."
+                                    + " 'admin catalogue remove --forget' gives them up.")
+                            .formatted(replaced.field(), field));
+        }
         Set<String> kept = continues ? KeptEditions.of(replaced, countedWith) : Set.of();
         finish(replaced, kept, columns(), HistoryWriter.Past.NONE);
     }

@@ -33,6 +33,9 @@ final class ListCells {
     private final Map<String, Long> cellsBySuspect = new TreeMap<>();
     private final boolean isChosen;
     private boolean holdsBareLists;
+    /** PostgreSQL quotes only the names that need it, so bare ones may follow. */
+    private boolean beganWithLists;
+
     private long filledCells;
     private long bracketedCells;
     private String bracketedExample = "";
@@ -62,11 +65,14 @@ final class ListCells {
     void learnFrom(Stream<String> firstCells) {
         List<String> filled =
                 firstCells.filter(cell -> !cell.isEmpty()).distinct().toList();
+        beganWithLists = separator != null
+                && !filled.isEmpty()
+                && filled.stream()
+                        .allMatch(cell -> PrintedLists.withQuotes(cell).isPresent());
         holdsBareLists |= separator != null
                 && filled.size() > 1
-                && filled.stream().allMatch(cell -> PrintedLists.inAnyForm(cell).isPresent())
-                && !filled.stream()
-                        .allMatch(cell -> PrintedLists.withQuotes(cell).isPresent());
+                && !beganWithLists
+                && filled.stream().allMatch(cell -> PrintedLists.inAnyForm(cell).isPresent());
     }
 
     /**
@@ -79,7 +85,43 @@ final class ListCells {
             return cleaned(items.stream());
         }
         filledCells++;
-        Optional<List<String>> listed = holdsBareLists ? PrintedLists.inAnyForm(cell) : PrintedLists.withQuotes(cell);
+        List<String> names = namesIn(cell, line);
+        for (String name : names) {
+            if (isPrintout(name)) {
+                throw new BadInputException(
+                        "line %1$d: \"%2$s\" (%3$.60s) is how a program prints a value. Give --split %2$s= if it is a name, and otherwise %4$s"
+                                .formatted(
+                                        line,
+                                        column,
+                                        name.replaceAll("\\p{Cntrl}", "?"),
+                                        name.equals(cell)
+                                                        && PrintedLists.inAnyForm(cell)
+                                                                .isPresent()
+                                                ? "--split '" + column + "=[]'"
+                                                : "export the names alone, as in Ada; Bo"));
+            }
+        }
+        return names;
+    }
+
+    /** Titles and albums are freer, so there only a list of quoted names is taken for one. */
+    private boolean isPrintout(String name) {
+        if (separator != null || holdsBareLists) {
+            return PrintedLists.isPrintout(name);
+        }
+        return !isChosen
+                && name.matches("(?s)[\\[{].+")
+                && PrintedLists.withQuotes(name)
+                        .filter(names -> !names.isEmpty())
+                        .isPresent();
+    }
+
+    private List<String> namesIn(String cell, long line) throws BadInputException {
+        Optional<List<String>> listed = PrintedLists.ofNumbers(cell)
+                .filter(_ -> Catalogue.NAME_COLUMNS.containsKey(column))
+                .or(() -> holdsBareLists || beganWithLists
+                        ? PrintedLists.inAnyForm(cell)
+                        : PrintedLists.withQuotes(cell));
         if (listed.isPresent() && (holdsBareLists || separator != null)) {
             return cleaned(listed.get().stream());
         }
@@ -89,7 +131,7 @@ final class ListCells {
                     .formatted(line, column));
         }
         if (listed.isPresent() ? !isChosen : mayBeList(cell)) {
-            bracketedExample = bracketedCells++ == 0 || cell.contains(",") ? cell : bracketedExample;
+            bracketedExample = bracketedCells++ == 0 ? cell : bracketedExample;
             return List.of(cell);
         }
         List<String> names = separator != null && separator.matcher(cell).find()
@@ -125,20 +167,16 @@ final class ListCells {
     }
 
     private Optional<String> noteOnBrackets() {
-        if (bracketedCells == 0
-                || (bracketedCells * SUSPICIOUS_ONE_IN < filledCells && !bracketedExample.contains(","))) {
+        if (bracketedCells == 0 || bracketedCells * SUSPICIOUS_ONE_IN < filledCells) {
             return Optional.empty();
         }
         return Optional.of(String.format(
                 Locale.ROOT,
-                "Cells of %1$s that are in brackets, such as %2$.60s, and were each read as one name: %3$,d of %4$,d. If they are lists, %5$s.",
+                "Cells of %1$s that are in brackets, such as %2$.60s, and were each read as one name: %3$,d of %4$,d. If they are lists, store it again with --split '%1$s=[]'.",
                 column,
                 bracketedExample.replaceAll("\\p{Cntrl}", "?"),
                 bracketedCells,
-                filledCells,
-                PrintedLists.inAnyForm(bracketedExample).isPresent()
-                        ? "store it again with --split '" + column + "=[]'"
-                        : "export their names alone, as in Ada; Bo"));
+                filledCells));
     }
 
     private Optional<String> noteOnSeparators() {

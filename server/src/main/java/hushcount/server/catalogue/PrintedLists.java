@@ -19,7 +19,14 @@ final class PrintedLists {
     private static final Pattern QUOTED_ELEMENT =
             Pattern.compile("\\s*(?:" + QUOTED + "|None|null|NULL|nan|NA)(?:\\s*,\\s*|\\s+|$)", Pattern.DOTALL);
     private static final Pattern ANY_ELEMENT =
-            Pattern.compile("\\s*(?:" + QUOTED + "|([^,\\[{][^,]*))\\s*(?:,|$)", Pattern.DOTALL);
+            Pattern.compile("\\s*(?:" + QUOTED + "|([^,\\[{][^,]*|\\[[^,'\"\\]]+]))\\s*(?:,|$)", Pattern.DOTALL);
+    /** NumPy pads them, and writes whole floats as 11. */
+    private static final Pattern NUMBERS = Pattern.compile("\\[\\s*+(?:-?[0-9]++\\.?+(?:\\s++|(?=])))++]");
+
+    /** How Python, R and Spark print a value that is no plain list of names. */
+    private static final Pattern CONSTRUCTOR =
+            Pattern.compile("(?:np\\.\\w+|array|list|Row|WrappedArray|ArraySeq)\\(.*\\)", Pattern.DOTALL);
+
     private static final Pattern ESCAPE =
             Pattern.compile("\\\\(x\\p{XDigit}{2}|u\\p{XDigit}{4}|U000\\p{XDigit}{5}|.)", Pattern.DOTALL);
 
@@ -34,12 +41,32 @@ final class PrintedLists {
 
     /** The elements of a list whose names are all in quotes. No name looks like that. */
     static Optional<List<String>> withQuotes(String cell) {
+        if (cell.matches("(character|integer)\\(0\\)")) {
+            return Optional.of(List.of());
+        }
         return elements(cell, QUOTED_ELEMENT).filter(names -> !names.isEmpty() || cell.matches("\\[]|\\{}"));
     }
 
     /** The same if names may be bare. Then a name such as {@code [unknown]} passes for a list too. */
     static Optional<List<String>> inAnyForm(String cell) {
         return withQuotes(cell).or(() -> cell.startsWith("(") ? Optional.empty() : elements(cell, ANY_ELEMENT));
+    }
+
+    /** For a column of ids, where {@code [11 12]} is two. */
+    static Optional<List<String>> ofNumbers(String cell) {
+        return Optional.of(cell)
+                .filter(NUMBERS.asMatchPredicate())
+                .map(list -> List.of(list.replaceAll("[\\[\\].]", "").strip().split("\\s+")));
+    }
+
+    /** Whether no name is written so. A single word in square brackets may be one, as {@code [unknown]} is. */
+    static boolean isPrintout(String name) {
+        return CONSTRUCTOR.matcher(name).matches()
+                || switch (openingBracket(name)) {
+                    case "{" -> true;
+                    case "[" -> name.matches("(?s)\\[[^\\]]*,.*|\\[(['\"{\\[]|np\\.).*");
+                    default -> false;
+                };
     }
 
     private static Optional<List<String>> elements(String cell, Pattern form) {
@@ -57,6 +84,9 @@ final class PrintedLists {
             String quoted = element.group(1) != null ? element.group(1) : element.group(2);
             if (quoted != null) {
                 names.add(ESCAPE.matcher(quoted).replaceAll(PrintedLists::unescaped));
+            } else if (element.groupCount() > 2 && element.group(3).matches("(?s)'.*'\\s*")) {
+                // Its quotes did not pair up.
+                return Optional.empty();
             } else if (element.groupCount() > 2 && !element.group(3).matches("NULL|null|None|nan")) {
                 names.add(element.group(3));
             }

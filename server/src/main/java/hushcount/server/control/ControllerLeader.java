@@ -12,6 +12,7 @@ import hushcount.server.control.orders.Fencing;
 import hushcount.server.control.orders.LeaseBook;
 import hushcount.server.control.orders.Maintenance;
 import hushcount.server.control.orders.OrderEnvelope;
+import hushcount.server.control.orders.Outages;
 import hushcount.server.control.orders.Protocol.Outcome;
 import hushcount.server.control.orders.Ruling;
 import hushcount.server.control.orders.StoreOrders;
@@ -47,6 +48,7 @@ import hushcount.server.control.status.ShrunkGroups;
 import hushcount.server.control.witness.MarkWait;
 import hushcount.server.control.witness.OutsideWitness;
 import hushcount.server.control.witness.StoreCheck;
+import hushcount.server.control.witness.StoreScouts;
 import hushcount.server.counter.copy.DayOrigins;
 import hushcount.server.counter.query.CounterReader;
 import hushcount.server.peer.Peers;
@@ -102,8 +104,10 @@ final class ControllerLeader {
     private final SaltGuard salts;
     private final StoreCheck storeCheck;
     private final MarkWait markWait;
+    private final StoreScouts scouts;
     private final PlanningRounds planning;
     private final Punctuality punctuality;
+    private final Outages outages = new Outages();
     private @Nullable Double lastReleaseLagSeconds;
     private long handOverAtMillis;
     private int handOvers;
@@ -133,6 +137,7 @@ final class ControllerLeader {
         ceiling = new CeilingGuard(office.founding().genesis().ceiling());
         storeCheck = new StoreCheck(env, office.store());
         markWait = new MarkWait(env, office.marker());
+        scouts = new StoreScouts(env, office.peers());
         salts = new SaltGuard(
                 env,
                 office.peers(),
@@ -161,6 +166,7 @@ final class ControllerLeader {
         log.commit(Fencing.lift(state(), office.leases()).filter(_ -> hasHeardAllThatRun()));
         log.commit(Fencing.reinstate(state(), nodeReports).filter(_ -> hasHeardAllThatRun()));
         OptionalLong now = now();
+        log.commit(outages.mark(state(), nodeReports, now, env.currentTimeMillis()));
         log.commit(expiry.observe(state(), lagMillis(now), steadyMillis()));
         sendMark();
         if (log.commit(Calendar.publish(state(), nodeReports)
@@ -176,6 +182,7 @@ final class ControllerLeader {
             punctuality.noteOnTime(steadyMillis());
         }
         agree();
+        handOverToOneOf(scouts.betterLeaders(state().view(), waitsForStore().isPresent()));
         log.commit(rises.next(state()));
         clockWatch.observe(state(), steadyMillis());
         log.commit(firstMinutes.correct(state(), steadyMillis()));
@@ -229,6 +236,8 @@ final class ControllerLeader {
         OptionalInt forgotten = markWait.follow(state().view());
         if (forgotten.isPresent()) {
             log.commit(Calendar.noticeRollback(state(), forgotten.getAsInt(), 0));
+        } else if (isReplaced()) {
+            log.commit(new StoreOrders(state(), nodeReports).haltAsReplaced());
         }
     }
 
@@ -273,7 +282,9 @@ final class ControllerLeader {
                 overdue()
                         ? waitsForStore()
                                 .filter(_ -> !state().progress().halted())
-                                .map(diagnosis::withheldForStore)
+                                .map(failure -> isReplaced()
+                                        ? diagnosis.withheldAsReplaced()
+                                        : diagnosis.withheldForStore(failure))
                                 .orElseGet(() -> diagnosis.withheld(salts.replacedSeed()))
                         : clockWatch.withheld(state(), steadyMillis()),
                 diagnosis.nodes(),
@@ -344,6 +355,11 @@ final class ControllerLeader {
         return storeCheck.waitsBecause().or(() -> markWait.waitsBecause(state().view()));
     }
 
+    /** Whether the store has told this leader that the cluster has a successor, and the cluster has not halted for that. */
+    boolean isReplaced() {
+        return markWait.isReplaced(state().view());
+    }
+
     void goOnWithoutStore() {
         storeCheck.skip();
         markWait.excuse();
@@ -358,7 +374,7 @@ final class ControllerLeader {
     }
 
     private Optional<DayPlan> planOrHandOver(long nowMillis) {
-        Optional<DayPlan> plan = ceiling.admit(state(), () -> days.next(state(), nowMillis));
+        Optional<DayPlan> plan = ceiling.admit(state(), asked -> days.next(asked, nowMillis));
         owesPlan = plan.isEmpty() && !ceiling.withholds(state());
         if (owesPlan) {
             handOverToOneOf(days.betterPlanners(state()));

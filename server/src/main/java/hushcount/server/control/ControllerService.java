@@ -12,6 +12,7 @@ import hushcount.server.control.link.RosterKeeper;
 import hushcount.server.control.link.RosterOffers;
 import hushcount.server.control.orders.Administration;
 import hushcount.server.control.orders.Auditing;
+import hushcount.server.control.orders.HaltRules;
 import hushcount.server.control.orders.LeaseBook;
 import hushcount.server.control.orders.OrderEnvelope;
 import hushcount.server.control.orders.Protocol;
@@ -19,6 +20,7 @@ import hushcount.server.control.orders.Protocol.Order;
 import hushcount.server.control.orders.StoreOrders;
 import hushcount.server.control.orders.SurvivorCheck;
 import hushcount.server.control.plan.KnownKeysDrafter;
+import hushcount.server.control.reports.CounterRoom;
 import hushcount.server.control.reports.Heartbeat;
 import hushcount.server.control.reports.HeartbeatInbox;
 import hushcount.server.control.reports.NodeReports;
@@ -26,6 +28,7 @@ import hushcount.server.control.salt.SaltKeeper;
 import hushcount.server.control.state.ControllerCopies;
 import hushcount.server.control.state.ControllerMachine;
 import hushcount.server.control.state.ControllerState;
+import hushcount.server.control.witness.MarkWait;
 import hushcount.server.control.witness.OutsideWitness;
 import hushcount.server.counter.query.CounterReader;
 import hushcount.server.peer.PeerMethod;
@@ -36,6 +39,7 @@ import hushcount.server.raft.ReplicaStatus;
 import hushcount.server.settings.Settings;
 import hushcount.server.view.ClusterClock;
 import hushcount.server.view.Roster;
+import hushcount.server.view.RowAllowance;
 import hushcount.server.view.TestClock;
 import hushcount.server.view.Worker;
 import hushcount.wire.ByteReader;
@@ -64,6 +68,9 @@ public final class ControllerService implements AutoCloseable {
     private static final int MOST_WAITING_QUESTIONS = 256;
     private static final Duration IDLE_STEP = Duration.ofMillis(100);
     private static final Duration FOR_FRESH_VIEW = Duration.ofSeconds(3);
+
+    /** How long a proof stands in for a token. A node of 6.0.0 would remember it for any longer time. */
+    private static final Duration FOR_ONE_REQUEST = Duration.ofNanos(1);
 
     private interface Answering {
         Object answer(ControllerLeader leadership) throws ExecutionException, InterruptedException, TimeoutException;
@@ -108,6 +115,7 @@ public final class ControllerService implements AutoCloseable {
     /** The last term in which this node led, and had asked the witnesses. */
     private volatile long tenureTerm;
 
+    private volatile RowAllowance rowAllowance = RowAllowance.UNKNOWN;
     private long followedRoster;
     private final StuckWarnings warnings = new StuckWarnings();
 
@@ -148,7 +156,7 @@ public final class ControllerService implements AutoCloseable {
         forgotten = new ForgottenNodes(env, peers);
         saltKeeper = new SaltKeeper(env);
         joins = new JoinDesk(peers, founding, (operator, judge) -> ask(leader -> leader.enact(operator, judge)));
-        owners = new OwnersDesk(founding.genesis().clusterId(), founding.authority(), env::nanoTime);
+        owners = new OwnersDesk(founding.genesis().clusterId(), founding.authority());
         this.worker = new Worker(env, "controller", Urgency.RELEASE, this::step);
         peers.register(PeerMethod.REPORT, this::hear);
         peers.register(PeerMethod.WATCH_VIEW, this::watch);
@@ -166,7 +174,9 @@ public final class ControllerService implements AutoCloseable {
                         .orElseThrow(() ->
                                 new Refusal(409, "The cluster knows its tokens, so no key stands in for them."))));
         peers.register(
-                PeerMethod.STAND_IN, request -> askOwnersDesk(() -> owners.standIn(Json.read(request, String.class))));
+                PeerMethod.STAND_IN,
+                request -> askOwnersDesk(
+                        () -> owners.standsIn(Json.read(request, String.class)) ? FOR_ONE_REQUEST : Duration.ZERO));
         peers.register(PeerMethod.RESTORE_DAY, request -> restore(Json.read(request, Protocol.Restoration.class)));
         peers.register(PeerMethod.STORE_CATALOGUE, request -> store(Json.read(request, Protocol.NewCatalogue.class)));
         peers.register(PeerMethod.HALT_AS_COPIED, request -> haltAsCopied(Json.read(request, Long.class)));
@@ -222,8 +232,9 @@ public final class ControllerService implements AutoCloseable {
                 heartbeats.add(Json.read(in.readBytes(), Heartbeat.class));
             }
             worker.wake();
-            return CompletableFuture.completedFuture(
-                    new ByteWriter().writeLong(leader.status().term()).toByteArray());
+            return CompletableFuture.completedFuture(rowAllowance
+                    .writeTo(new ByteWriter().writeLong(leader.status().term()))
+                    .toByteArray());
         });
     }
 
@@ -326,6 +337,9 @@ public final class ControllerService implements AutoCloseable {
             if (skips && leader.waitsForStore().isEmpty()) {
                 throw new Refusal(409, "No release waits for the object store.");
             }
+            if (skips && leader.isReplaced()) {
+                throw new Refusal(409, "The store does answer: " + MarkWait.ReplacedException.REASON + ".");
+            }
             if (order.request() instanceof AdminRequest.AbandonDay) {
                 leader.requireKnownPunctuality();
                 // Its own refusal comes first, since the claim that it may lack makes the first tokens work.
@@ -334,9 +348,14 @@ public final class ControllerService implements AutoCloseable {
             if (!(order.request() instanceof AdminRequest.CreateToken && admin.isOwnerWithoutToken(order.operator()))) {
                 founding.admit(order.request(), admin.state().progress(), owners::provesClaim);
             }
-            Administration.Decision decision = Auditing.decide(admin, order.request());
+            Administration.Decision decision = rulesFor(admin).decide(order.operator(), order.request());
             if (order.request() instanceof AdminRequest.ApplyConfig(Settings next)) {
                 new StoreOrders(admin.state(), admin.nodeReports()).requireFitStore(next, storeNews::requireDaysIn);
+            }
+            if (order.request() instanceof AdminRequest.GiveUpDays
+                    && decision.action() == null
+                    && leader.waitsForStore().isPresent()) {
+                new StoreOrders(admin.state(), admin.nodeReports()).requireNoDayIsOffloaded();
             }
             return decision.answer() instanceof Trouble found
                     ? new Administration.Decision(decision.next(), null, completed(found, leader))
@@ -349,10 +368,14 @@ public final class ControllerService implements AutoCloseable {
         return outcome;
     }
 
+    private HaltRules rulesFor(Administration admin) {
+        return new HaltRules(admin, admin.state().schedule().store() != null && !storeNews.hasCheckedStart());
+    }
+
     /** With what only the leader's own memory holds. */
     private Trouble completed(Trouble found, ControllerLeader leader) {
         return found.kind() == Trouble.Kind.DELAYED && leader.waitsForStore().isPresent()
-                ? Trouble.of(Trouble.Kind.AWAITS_STORE)
+                ? Trouble.of(leader.isReplaced() ? Trouble.Kind.REPLACED : Trouble.Kind.AWAITS_STORE)
                 : forgotten.addTo(found, leader.state().topology().roster());
     }
 
@@ -384,7 +407,9 @@ public final class ControllerService implements AutoCloseable {
 
     private CompletableFuture<byte[]> store(Protocol.NewCatalogue order) {
         return ask(leader -> leader.carryOut(
-                order.operator(), OrderEnvelope.of(order), admin -> Auditing.rationed(admin, admin.store(order))));
+                order.operator(),
+                OrderEnvelope.of(order),
+                admin -> rulesFor(admin).store(order)));
     }
 
     private CompletableFuture<byte[]> audit(ControllerState.AuditEntry entry) {
@@ -447,6 +472,7 @@ public final class ControllerService implements AutoCloseable {
             }
         }
         leadership = null;
+        rowAllowance = RowAllowance.UNKNOWN;
         heartbeats.takeAll();
         for (Question question = questions.poll(); question != null; question = questions.poll()) {
             question.answer().completeExceptionally(notLeading());
@@ -508,6 +534,10 @@ public final class ControllerService implements AutoCloseable {
         List<Heartbeat> heard = heartbeats.takeAll();
         offers.note(heard);
         current.step(heard);
+        ControllerState state = machine.state();
+        if (state != null && !heard.isEmpty()) {
+            rowAllowance = CounterRoom.allowance(state.topology(), nodeReports);
+        }
         Question question = questions.poll();
         if (question != null) {
             try {

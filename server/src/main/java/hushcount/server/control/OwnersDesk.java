@@ -6,32 +6,22 @@ import hushcount.server.tls.OwnersProof.Challenge;
 import hushcount.server.tls.OwnersProof.Purpose;
 import hushcount.server.view.Progress;
 import java.security.PublicKey;
-import java.time.Duration;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.Optional;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Judges {@link OwnersProof}s on the controller's leader. The nonce is random and only in memory, so no copy, rollback or rehearsal of
- * the cluster shares it. It ends with the halt, and when a proof has used it to stand in for a token.
+ * the cluster shares it. It ends with the halt, and when a proof has used it to stand in for a token, so that proof serves one request.
  */
 final class OwnersDesk {
-    /** Enough to restore the tokens, or to create one. */
-    static final Duration STAND_IN_LIFE = Duration.ofMinutes(10);
-
     private final String cluster;
     private final PublicKey authority;
-    private final LongSupplier nanoTime;
-    private final Map<String, Long> standInEndNanos = new HashMap<>();
     private boolean open;
     private @Nullable Challenge challenge;
 
-    OwnersDesk(String cluster, PublicKey authority, LongSupplier nanoTime) {
+    OwnersDesk(String cluster, PublicKey authority) {
         this.cluster = cluster;
         this.authority = authority;
-        this.nanoTime = nanoTime;
     }
 
     /** Must be told of every change. */
@@ -39,7 +29,6 @@ final class OwnersDesk {
         open = progress.mayLackTokens();
         if (!open) {
             challenge = null;
-            standInEndNanos.clear();
         }
     }
 
@@ -56,15 +45,12 @@ final class OwnersDesk {
         return answers(proof, Purpose.CLAIM);
     }
 
-    /** How much longer a proof serves as a token; zero if it does not. */
-    synchronized Duration standIn(String proof) {
-        long now = nanoTime.getAsLong();
-        standInEndNanos.values().removeIf(end -> end - now <= 0);
-        if (answers(proof, Purpose.STAND_IN)) {
+    synchronized boolean standsIn(String proof) {
+        boolean holds = answers(proof, Purpose.STAND_IN);
+        if (holds) {
             challenge = null;
-            standInEndNanos.put(proof, now + STAND_IN_LIFE.toNanos());
         }
-        return Duration.ofNanos(standInEndNanos.getOrDefault(proof, now) - now);
+        return holds;
     }
 
     private boolean answers(String proof, Purpose purpose) {

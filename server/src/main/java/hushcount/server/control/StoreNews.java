@@ -26,12 +26,20 @@ public interface StoreNews extends MarkWait.Marker {
         }
 
         @Override
+        public boolean hasCheckedStart() {
+            return false;
+        }
+
+        @Override
         public void requireDaysIn(StoreAddress next, List<Day> days) {
             throw new Refusal(503, "The controller's leader is starting. Ask again.");
         }
     };
 
     Status addTo(Status status);
+
+    /** Whether this node has learnt since its start that the disks were not put back. It must not block. */
+    boolean hasCheckedStart();
 
     /** Throws {@link Refusal} unless that store answers, and has those days whole. It must not block. */
     void requireDaysIn(StoreAddress next, List<Day> days);

@@ -11,6 +11,7 @@ import hushcount.server.counter.file.KeyHasher;
 import hushcount.server.counter.file.Pages;
 import hushcount.server.counter.journal.Journal;
 import hushcount.server.store.Directories;
+import hushcount.server.store.DiskGuard;
 import hushcount.server.view.Placement;
 import hushcount.server.view.View;
 import java.io.IOException;
@@ -29,8 +30,12 @@ final class Copies implements AutoCloseable {
     /** Closed minutes that wait for a checkpoint may take this part of the heap's size, mostly outside it. */
     private static final int UNSAVED_HEAP_DIVISOR = 6;
 
+    /** Their checkpoint also has the new keys and the merged runs, and the next minutes are counted meanwhile. */
+    private static final int DISK_PER_UNSAVED_BYTE = 16;
+
     private final Environment env;
     private final Path root;
+    private final DiskGuard disk;
     private final String self;
     private final KeyHasher hasher;
     private final ShardCopy.KnownKeySource knownKeys;
@@ -48,10 +53,12 @@ final class Copies implements AutoCloseable {
 
     private final Map<Integer, ShardDirectory> toHandOver = new HashMap<>();
     private boolean closed;
+    private volatile long freeDiskBytes = Long.MAX_VALUE;
 
     Copies(
             Environment env,
             Path root,
+            DiskGuard disk,
             Journal journal,
             String self,
             KeyHasher hasher,
@@ -65,7 +72,8 @@ final class Copies implements AutoCloseable {
         this.journal = journal;
         this.self = self;
         this.hasher = hasher;
-        this.pages = new Pages(root, env.memoryBytes());
+        this.pages = new Pages(root, env.memoryBytes(), disk);
+        this.disk = disk;
     }
 
     Pages pages() {
@@ -81,9 +89,18 @@ final class Copies implements AutoCloseable {
         return List.copyOf(byShard.values());
     }
 
-    /** For each copy. */
+    /**
+     * For each copy. A release cannot be made smaller once it is agreed, and its rows leave the disk only after it is saved. So on a disk
+     * that is short, a backlog is closed a few minutes at a time.
+     */
     long mostUnsavedBytes() {
-        return env.maxHeapBytes() / UNSAVED_HEAP_DIVISOR / Math.max(1, byShard.size());
+        long ofNode = Math.min(env.maxHeapBytes() / UNSAVED_HEAP_DIVISOR, freeDiskBytes / DISK_PER_UNSAVED_BYTE);
+        return ofNode / Math.max(1, byShard.size());
+    }
+
+    /** For a thread that may wait for the disk. */
+    void measureDisk() {
+        freeDiskBytes = Math.max(0, disk.unclaimedAboveFloorBytes());
     }
 
     /** Opens the copies that are new, and deletes those that have moved away. */
@@ -104,6 +121,7 @@ final class Copies implements AutoCloseable {
                                         directory(shard),
                                         hasher,
                                         pages,
+                                        disk,
                                         journal,
                                         openArchives,
                                         restoring,

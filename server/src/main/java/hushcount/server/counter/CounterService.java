@@ -42,6 +42,7 @@ import java.util.function.ToLongFunction;
 /** A node's counters. They follow the view from the moment they are made. */
 public final class CounterService implements AutoCloseable {
     private static final Duration BETWEEN_HANDOVERS = Duration.ofSeconds(2);
+    private static final Duration BETWEEN_MEASUREMENTS = Duration.ofSeconds(1);
 
     private final ClusterView views;
     private final Journal journal;
@@ -54,6 +55,8 @@ public final class CounterService implements AutoCloseable {
     private final Backups backups;
     private final RemoteDays remoteDays;
     private final Worker handing;
+    private final RememberedMemory remembered;
+    private final Worker remembering;
 
     /** @param leastJournalBytes {@link Journal#USUAL_LEAST_BYTES}, except in tests */
     public CounterService(
@@ -72,7 +75,14 @@ public final class CounterService implements AutoCloseable {
         this.views = views;
         journal = new Journal(env, directory.resolve("journal"), leastJournalBytes);
         copies = new Copies(
-                env, directory, journal, peers.self(), hasher, (day, shard) -> knownKeys(files, day, shard), files);
+                env,
+                directory,
+                disk,
+                journal,
+                peers.self(),
+                hasher,
+                (day, shard) -> knownKeys(files, day, shard),
+                files);
         PeerFiles peerFiles = new PeerFiles(env, peers, copier, disk, copies::get);
         driver = new Driver(env, copies, views, feed, peerFiles, new MinuteDelays(env, metrics));
         checkpointer = new Checkpointer(env, copies, journal, views, driver::wake);
@@ -83,6 +93,8 @@ public final class CounterService implements AutoCloseable {
         backups = new Backups(env, directory.resolve("backups"), peers, copier, peerFiles, views, hasher, copies::get);
         Handover handover = new Handover(directory.resolve("handover"), peerFiles, backups);
         handing = new Worker(env, "counter-handover", () -> handOver(handover));
+        remembered = new RememberedMemory(env, directory.resolveSibling("counter-memory"), env.memoryBytes());
+        remembering = new Worker(env, "counter-memory", this::rememberMemory);
         gauge(
                 metrics,
                 "missing_days",
@@ -105,6 +117,7 @@ public final class CounterService implements AutoCloseable {
         checkpointer.start();
         maintenance.start();
         handing.start();
+        remembering.start();
     }
 
     /** To be called when a shared file has arrived, for which a minute may be waiting. */
@@ -116,9 +129,9 @@ public final class CounterService implements AutoCloseable {
         return reader;
     }
 
-    /** The memory of open days that the system cannot page out. */
+    /** The memory of open days that the system cannot page out. After a start, it is what they will take once they have loaded. */
     public long residentBytes() {
-        return copies.pages().residentBytes();
+        return Math.max(copies.pages().residentBytes(), remembered.expectedBytes());
     }
 
     /** Whether the node may take events that bring more keys. */
@@ -190,10 +203,19 @@ public final class CounterService implements AutoCloseable {
         checkpointer.close();
         maintenance.close();
         handing.close();
+        remembering.close();
         remoteDays.close();
         server.close();
         copies.close();
         journal.close();
+    }
+
+    private Duration rememberMemory() throws IOException {
+        boolean areLoading = views.current() == null
+                || isLoading()
+                || (isRecounting() && behindFor().isPositive());
+        remembered.note(copies.pages().residentBytes(), areLoading);
+        return BETWEEN_MEASUREMENTS;
     }
 
     private Duration handOver(Handover handover) throws IOException {

@@ -31,10 +31,11 @@ final class Pulls {
 
     private boolean doubted = true;
 
-    record Arrival(Cursor from, BitSet shards, Outcome outcome) {
+    /** @param enoughBytes see {@link DeltaFeed#enoughBytes} */
+    record Arrival(Cursor from, BitSet shards, Outcome outcome, int enoughBytes) {
         /** Whether more rows may have been ready. */
         boolean isFull() {
-            return outcome instanceof Deltas deltas && deltas.bytes() >= DeltaFeed.ENOUGH_BYTES;
+            return outcome instanceof Deltas deltas && deltas.bytes() >= enoughBytes;
         }
 
         /** Such rows close no minute, and change nothing that a copy reports. */
@@ -114,7 +115,7 @@ final class Pulls {
             if (came instanceof Deltas deltas && seals(from, deltas)) {
                 delays.sealCame(deltas.next().sealedMinute());
             }
-            Arrival arrival = new Arrival(from, shards, came);
+            Arrival arrival = new Arrival(from, shards, came, feed.enoughBytes());
             arrived.add(arrival);
             onArrival.accept(arrival);
         });

@@ -1,7 +1,9 @@
 package hushcount.server.http;
 
+import hushcount.formats.Minutes;
 import hushcount.formats.input.CsvHabit;
 import hushcount.privacy.Parameters;
+import hushcount.privacy.WatchList;
 import hushcount.server.admin.Refusal;
 import hushcount.server.admin.Ticket;
 import hushcount.server.catalogue.Catalogue;
@@ -9,6 +11,8 @@ import hushcount.server.catalogue.CatalogueInput;
 import hushcount.server.catalogue.CatalogueStore;
 import hushcount.server.catalogue.CatalogueUpdate;
 import hushcount.server.catalogue.CatalogueWriter;
+import hushcount.server.catalogue.Scope;
+import hushcount.server.catalogue.UndatedRecords;
 import hushcount.server.read.Access;
 import hushcount.server.read.Names;
 import hushcount.server.read.release.Releases;
@@ -18,6 +22,8 @@ import hushcount.server.view.StoredCatalogue;
 import hushcount.server.view.View;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -25,6 +31,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedInputStream;
+import java.util.zip.Checksum;
 import org.jspecify.annotations.Nullable;
 
 /** Stores, updates, describes, searches and removes the catalogue. */
@@ -84,8 +93,7 @@ record CatalogueEndpoints(Releases releases, Access access, CatalogueStore store
     }
 
     /** The ticket is older than the view that an update starts from, so the controller refuses it if another change comes between. */
-    private void upload(Exchange exchange, @Nullable Ticket ticket, boolean isUpdate)
-            throws IOException, InterruptedException {
+    private void upload(Exchange exchange, Ticket ticket, boolean isUpdate) throws IOException, InterruptedException {
         View first = releases.freshView();
         List<Day> days = first.schedule().days();
         if (days.isEmpty()) {
@@ -116,15 +124,30 @@ record CatalogueEndpoints(Releases releases, Access access, CatalogueStore store
         String dateFormat = query.option("date_format");
         boolean keepsSpaces = query.flag("keep_spaces");
         Set<CsvHabit> habits = CsvHabits.of(query);
-        CatalogueInput input =
-                new CatalogueInput(field, details, query.fields(), separators, dateFormat, keepsSpaces, habits);
+        int now = releases.embargoMinute();
+        CatalogueInput input = new CatalogueInput(
+                field,
+                details,
+                query.fields(),
+                separators,
+                dateFormat,
+                keepsSpaces,
+                habits,
+                LocalDate.ofEpochDay(Minutes.day(now)));
+        Scope analysts = new Scope(Map.of(), WatchList.timeOf(now));
+        Catalogue before = isUpdate ? updated : replacedIn(first, field);
         List<String> warnings = new ArrayList<>();
-        InputStream body = exchange.body(MOST_BODY_MEBIBYTES, 0);
-        store.store(exchange.bearer().name(), null, ticket, file -> {
+        Checksum content = checksumOfTarget(exchange);
+        InputStream body = new CheckedInputStream(exchange.body(MOST_BODY_MEBIBYTES, 0), content);
+        store.store(exchange.bearer().name(), null, () -> ticket.forContent(content.getValue()), file -> {
             try (CatalogueWriter writer = new CatalogueWriter(file, field, store::requireRoom)) {
                 Room room = new ReadRoom(exchange);
                 CatalogueUpdate update = new CatalogueUpdate(updated, writer, room::reserve);
-                warnings.addAll(input.copy(body, isUpdate ? update : writer));
+                warnings.addAll(input.copy(
+                        body,
+                        isUpdate
+                                ? UndatedRecords.inUpdate(before, analysts, update)
+                                : UndatedRecords.inReplacement(before, analysts, writer)));
                 update.notes().forEach(warnings::add);
                 View view = releases.freshView();
                 finish(
@@ -137,6 +160,19 @@ record CatalogueEndpoints(Releases releases, Access access, CatalogueStore store
         Map<String, @Nullable Object> answer = description(exchange);
         answer.put("warnings", warnings);
         exchange.reply().json(answer);
+    }
+
+    private static Checksum checksumOfTarget(Exchange exchange) {
+        Checksum checksum = new CRC32C();
+        checksum.update(exchange.request().getHttpURI().getPathQuery().getBytes(StandardCharsets.UTF_8));
+        return checksum;
+    }
+
+    /** Empty if no node has its file any more, or if it describes another field. */
+    private Catalogue replacedIn(View view, String field) {
+        StoredCatalogue named = view.schedule().catalogue();
+        Catalogue stored = named == null || store.isLost(named.file()) ? Catalogue.EMPTY : storedIn(view);
+        return stored.field().equals(field) ? stored : Catalogue.EMPTY;
     }
 
     private Catalogue storedIn(View view) {
@@ -153,22 +189,26 @@ record CatalogueEndpoints(Releases releases, Access access, CatalogueStore store
     }
 
     /** It withdraws every item. Earlier days still need their editions, to tell a key that they lacked from one that nobody played. */
-    private void remove(Exchange exchange, @Nullable Ticket ticket) throws IOException {
+    private void remove(Exchange exchange, Ticket ticket) throws IOException {
         Query query = new Query(exchange, Set.of());
         boolean forgets = query.flag("forget");
         query.requireNoMore();
-        store.store(exchange.bearer().name(), null, ticket, file -> {
-            View view = releases.freshView();
-            StoredCatalogue named = view.schedule().catalogue();
-            boolean keepsNothing = forgets
-                    || view.schedule().frozenCatalogues().isEmpty()
-                    || named == null
-                    || store.isLost(named.file());
-            Catalogue replaced = keepsNothing ? Catalogue.EMPTY : storedIn(view);
-            try (CatalogueWriter writer = new CatalogueWriter(file, replaced.field(), store::requireRoom)) {
-                finish(writer, replaced, view, new ReadRoom(exchange));
-            }
-        });
+        store.store(
+                exchange.bearer().name(),
+                null,
+                () -> ticket.forContent(checksumOfTarget(exchange).getValue()),
+                file -> {
+                    View view = releases.freshView();
+                    StoredCatalogue named = view.schedule().catalogue();
+                    boolean keepsNothing = forgets
+                            || view.schedule().frozenCatalogues().isEmpty()
+                            || named == null
+                            || store.isLost(named.file());
+                    Catalogue replaced = keepsNothing ? Catalogue.EMPTY : storedIn(view);
+                    try (CatalogueWriter writer = new CatalogueWriter(file, replaced.field(), store::requireRoom)) {
+                        finish(writer, replaced, view, new ReadRoom(exchange));
+                    }
+                });
         describe(exchange);
     }
 }

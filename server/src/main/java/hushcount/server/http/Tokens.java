@@ -1,11 +1,10 @@
 package hushcount.server.http;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import hushcount.env.Environment;
 import hushcount.server.admin.ControllerClient;
 import hushcount.server.admin.Refusal;
 import hushcount.server.admin.TokenExpiry;
+import hushcount.server.http.signon.Person;
 import hushcount.server.http.signon.Providers;
 import hushcount.server.identity.Role;
 import hushcount.server.identity.Token;
@@ -15,7 +14,6 @@ import hushcount.server.tls.OwnersProof;
 import hushcount.server.view.ClusterView;
 import hushcount.server.view.Progress;
 import hushcount.server.view.View;
-import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
@@ -39,33 +37,23 @@ final class Tokens {
     private final NodeHealth health;
     private final ControllerClient controller;
     private final Providers providers;
+    private final Person.Names names;
     // Strangers can tie up no more threads than this.
     private final Semaphore secondLooks = new Semaphore(8);
 
-    /** The last proof that the controller let in. A change of its leader then does not break off a restore. */
-    private volatile @Nullable StandIn standIn;
-
-    private record StandIn(String proof, long endNanos) {
-        boolean admits(String other) {
-            return MessageDigest.isEqual(proof.getBytes(UTF_8), other.getBytes(UTF_8))
-                    && System.nanoTime() - endNanos < 0;
-        }
-    }
-
-    Tokens(ClusterView views, Releases releases, ControllerClient controller, NodeHealth health, Providers providers) {
+    Tokens(
+            ClusterView views,
+            Releases releases,
+            ControllerClient controller,
+            NodeHealth health,
+            Providers providers,
+            Person.Names names) {
+        this.names = names;
         this.providers = providers;
         this.views = views;
         this.health = health;
         this.releases = releases;
         this.controller = controller;
-        views.onChange(this::endStandInWithItsHalt);
-    }
-
-    private void endStandInWithItsHalt() {
-        View view = views.current();
-        if (view != null && !view.progress().mayLackTokens()) {
-            standIn = null;
-        }
     }
 
     /** @param aboutThisNode whether a node without a view answers the request only with its account of itself */
@@ -78,6 +66,7 @@ final class Tokens {
         Bearer bearer = (aboutThisNode ? lastKnown(secret) : Optional.<Token>empty())
                 .map(known -> new Bearer(known, null))
                 .or(() -> find(releases.view(), secret).filter(_ -> trustsView))
+                .or(() -> Optional.of(OWNER).filter(_ -> standsIn(secret)))
                 .or(() -> find(newestView(), secret))
                 .orElseThrow(() ->
                         new Refusal(401, "The token is not one of this cluster's, or it was revoked or has expired."));
@@ -102,16 +91,11 @@ final class Tokens {
 
     private boolean holdsIn(View view, Bearer bearer) {
         // The restore by which the owner ends the wait must still get its answer.
-        return bearer.equals(OWNER) || bearer.holdsAmong(view.topology().tokens(), this::works);
+        return bearer.equals(OWNER) || bearer.holdsAmong(view.topology().tokens(), this::works, names);
     }
 
-    /** @param secret a token's own, an ID token, or an {@link OwnersProof} */
+    /** @param secret a token's own, or an ID token */
     private Optional<Bearer> find(View view, String secret) {
-        if (view.progress().mayLackTokens()
-                && secret.startsWith(OwnersProof.AS_TOKEN)
-                && standsIn(secret.substring(OwnersProof.AS_TOKEN.length()))) {
-            return Optional.of(OWNER);
-        }
         List<Token> tokens = view.topology().tokens();
         return view.topology()
                 .token(secret)
@@ -122,20 +106,14 @@ final class Tokens {
                         .filter(person -> person.hasBegunAt(
                                 views.realTime(Environment.SYSTEM).latestMillis()))
                         .flatMap(person ->
-                                person.tokenAmong(tokens, this::works).map(token -> new Bearer(token, person))));
+                                person.tokenAmong(tokens, this::works, names).map(token -> new Bearer(token, person))));
     }
 
-    private boolean standsIn(String proof) {
-        StandIn last = standIn;
-        if (last != null && last.admits(proof)) {
-            return true;
-        }
-        long askedAtNanos = System.nanoTime();
-        Duration left = askController(() -> controller.standIn(proof));
-        if (left.isPositive()) {
-            standIn = new StandIn(proof, askedAtNanos + left.toNanos());
-        }
-        return left.isPositive();
+    /** The controller lets an {@link OwnersProof} in once, so a request must ask only once. */
+    private boolean standsIn(String secret) {
+        return secret.startsWith(OwnersProof.AS_TOKEN)
+                && askController(() -> controller.standIn(secret.substring(OwnersProof.AS_TOKEN.length())))
+                        .isPositive();
     }
 
     /** The challenge needs no token, since it is for an operator whose token is unknown. */
@@ -146,10 +124,18 @@ final class Tokens {
                 exchange -> exchange.reply().json(askController(controller::challenge))));
     }
 
-    /** The first tokens of a cluster that may have been created again could be revoked ones. */
-    void requireClaimed(Bearer bearer) {
-        if (bearer.equals(OWNER) || releases.view().progress().holds(Progress.Hold.UNCLAIMED)) {
+    /**
+     * The tokens of a cluster that may have been created again or put back could be revoked ones, so they read nothing. Events and orders
+     * need no refusal here, since the ledgers and the controller heed the halt.
+     */
+    void requireCurrent(Bearer bearer, RequestClass lane) {
+        Progress progress = releases.view().progress();
+        if (progress.holds(Progress.Hold.UNCLAIMED)) {
             throw new Refusal(503, Progress.UNCLAIMED_REASON);
+        }
+        if (bearer.equals(OWNER) || (progress.mayLackTokens() && lane.role() == Role.ANALYST)) {
+            throw new Refusal(
+                    503, Progress.OLD_STATE_REASON + " Nothing is read until an operator has ended the halt.");
         }
     }
 

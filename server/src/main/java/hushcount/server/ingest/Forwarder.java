@@ -5,6 +5,7 @@ import hushcount.rpc.RpcException;
 import hushcount.rpc.RpcHandler;
 import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
+import hushcount.server.store.HeapShares;
 import hushcount.wire.Envelope;
 import hushcount.wire.Envelope.Letter;
 import hushcount.wire.Envelope.Reply;
@@ -69,7 +70,7 @@ final class Forwarder {
 
     /** The answers of the letters' nodes. Refuses them all, before any work, if it holds too much already. */
     List<CompletableFuture<byte[]>> forward(List<Letter> letters) throws IOException {
-        if (heldBytes.get() > env.maxHeapBytes() / 16) {
+        if (heldBytes.get() > new HeapShares(env.maxHeapBytes()).forwardedRequests()) {
             throw new IOException(peers.self() + " has too many events to pass on");
         }
         List<CompletableFuture<byte[]>> answers = new ArrayList<>();

@@ -55,13 +55,18 @@ final class Capacity {
         this.countersHaveRoom = countersHaveRoom;
     }
 
-    /** Takes note of each ledger copy's memory and image, and of what their logs will add to the memory, and looks at the disk. */
-    void measure(LongSummaryStatistics copyBytes, LongSummaryStatistics imageBytes, long unappliedBytes) {
+    /**
+     * Takes note of each ledger copy's memory and image, and of what their logs will add to the memory, and looks at the disk.
+     *
+     * @param rowBytes that the counters have yet to save. They write about as much before the rows can be deleted.
+     */
+    void measure(
+            LongSummaryStatistics copyBytes, LongSummaryStatistics imageBytes, long unappliedBytes, long rowBytes) {
         mostListenerBytes = copyBytes.getSum() + footprint.spareBytes(unappliedBytes / LOG_PER_MEMORY, env.nanoTime());
         long largest = Math.max(0, imageBytes.getMax());
         largestImageBytes = largest;
         // Only a snapshot shortens a log, and it is written beside the last one.
-        disk.alsoReserve(largest + largest / 2);
+        disk.alsoReserve(largest + largest / 2 + rowBytes);
         hasDisk = disk.hasRoom();
         if (!hasDisk) {
             lackedDiskNanos = env.nanoTime();

@@ -80,6 +80,9 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
         /** Whether the effects that the node's copies have yet to write take more than their share of the heap. */
         boolean hasTooMuchUnwritten();
 
+        /** See {@link hushcount.server.ledger.protocol.Host#allowanceAhead}. */
+        long allowanceAhead(int shard);
+
         FrozenCatalogues catalogues();
 
         /** The log and the last snapshot hold listeners whose day is over. */
@@ -711,6 +714,11 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
             return feeding == null || !isPresent
                     ? notLeader()
                     : feeding.propose(entry).thenApply(answer -> answer.length > 0);
+        }
+
+        @Override
+        public long allowanceAhead() {
+            return setting.surroundings.allowanceAhead(shard);
         }
 
         @Override

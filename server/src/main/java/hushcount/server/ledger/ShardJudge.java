@@ -43,6 +43,8 @@ final class ShardJudge {
 
         FrozenCatalogues catalogues();
 
+        long allowanceAhead();
+
         /** The state must be loaded again. */
         void failed(IOException cause);
     }
@@ -184,6 +186,11 @@ final class ShardJudge {
                 threads.spareOpeningCount.addAndGet(-spare);
                 post(task::finish);
             });
+        }
+
+        @Override
+        public long allowanceAhead() {
+            return owner.allowanceAhead();
         }
 
         @Override

@@ -6,6 +6,7 @@ import hushcount.server.ledger.legacy.ErasureNote;
 import hushcount.server.ledger.legacy.LoadGuard;
 import hushcount.server.ledger.legacy.LogEraser;
 import hushcount.server.store.DiskGuard;
+import hushcount.server.store.HeapShares;
 import hushcount.server.store.Scratch;
 import java.nio.file.Path;
 import java.util.List;
@@ -30,7 +31,7 @@ final class Upgrade {
         scratch = new Scratch(LedgerReplicas.scratchIn(directory).resolve("ids"), disk);
         this.capacity = capacity;
         loads = new LoadGuard(env, capacity::memory, capacity::survivableBytes);
-        mostUndoBytes = Math.min(env.maxHeapBytes() / 16, 512 << 20);
+        mostUndoBytes = new HeapShares(env.maxHeapBytes()).olderLedgersUndo();
     }
 
     ErasureNote noteOf(int shard) {

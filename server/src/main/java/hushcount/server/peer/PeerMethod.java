@@ -76,6 +76,8 @@ public final class PeerMethod {
     public static final int FETCH_SHARD = 111;
     /** To the controller's leader: the days that the nodes need not keep, since the object store has them. */
     public static final int OFFLOAD_DAYS = 112;
+    /** From the controller's leader: a view's version. Fails unless this node can do in the object store what the next release waits for. */
+    public static final int TRY_STORE = 115;
 
     /** To the controller's leader, from the holder of a join secret: an address, answered with the member that has it from now on. */
     public static final int JOIN = 113;
@@ -111,7 +113,7 @@ public final class PeerMethod {
     public static final int FENCE = 178;
     /** To the controller's leader: answered with the challenge for the owner of the authority's key. */
     public static final int CHALLENGE = 179;
-    /** To the controller's leader: that owner's proof, answered with how long it stands in for a token. */
+    /** To the controller's leader: that owner's proof, answered with a positive length of time if it stands in for one request's token. */
     public static final int STAND_IN = 180;
     /** To the controller's leader: a closed day from a backup. */
     public static final int RESTORE_DAY = 79;

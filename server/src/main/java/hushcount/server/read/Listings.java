@@ -239,7 +239,7 @@ public final class Listings {
                             .formatted(fields, String.join(" and ", shared)));
         }
         RowLayout layout = layout(stop, filter, period == null ? Set.of() : Set.of(Extra.CHANGE));
-        FigureColumns figures = layout.figures();
+        FigureColumns figures = layout.figures().withListedOnly();
         Map<List<String>, Sum> sums = new LinkedHashMap<>();
         // Two editions of an album can share their name and their tracks, and differ only in their ids.
         Map<Sum, List<byte[]>> namesakes = new HashMap<>();
@@ -270,15 +270,18 @@ public final class Listings {
         Set<List<String>> whole = members.areItems()
                 ? completeLeaders(sums, members, stop, figures)
                 : members.areSingleKeys() ? sums.keySet() : Set.of();
+        sums.forEach((group, sum) -> {
+            if (!whole.contains(group)) {
+                sum.leaveOutUnlistedKeys();
+            }
+        });
         return details.addTo(
                 new Table(
                         summary(release),
-                        Stream.concat(Sum.columns(figures, groupBy).stream(), Stream.of(RowLayout.LISTED_ONLY))
-                                .toList(),
+                        Sum.columns(figures, groupBy),
                         largestFirst(sums)
                                 .limit(n)
-                                .map(group -> Table.atEnd(
-                                        group.getValue().cells(group.getKey()), !whole.contains(group.getKey()))),
+                                .map(group -> group.getValue().cells(group.getKey())),
                         layout.counted()),
                 new DetailsRoom(room));
     }

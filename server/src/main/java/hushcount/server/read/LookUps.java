@@ -6,6 +6,7 @@ import hushcount.server.catalogue.Catalogue;
 import hushcount.server.counter.query.CounterReader;
 import hushcount.server.read.edition.Editions;
 import hushcount.server.read.figure.SteadyLookUp;
+import hushcount.server.read.keys.Denominator;
 import hushcount.server.read.keys.Group;
 import hushcount.server.read.keys.KeyCompletion;
 import hushcount.server.read.keys.KeyList;
@@ -25,6 +26,7 @@ import hushcount.server.read.release.Timeline;
 import hushcount.server.read.row.Details;
 import hushcount.server.read.row.DetailsRoom;
 import hushcount.server.read.row.FigureColumns;
+import hushcount.server.read.row.RatioRow;
 import hushcount.server.read.row.RowLayout;
 import hushcount.server.read.row.Sum;
 import hushcount.server.read.row.Table;
@@ -34,6 +36,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -86,13 +89,54 @@ public final class LookUps {
         return withDetails(found.layout().table(Map.of(), Stream.of(found.reading())));
     }
 
+    /**
+     * One key's figure over another's. A rollup has the tracks of each day's own catalogue, and a sum of tracks has the present one's.
+     * So unless one rollup answers for both keys, both are read by their tracks.
+     *
+     * @param over the values in which the denominator differs
+     */
+    public Table ratio(
+            Release release, @Nullable Period period, Map<String, String> numerator, Map<String, String> over) {
+        Map<String, String> denominator = Denominator.of(numerator, over, catalogue);
+        List<Stop> stop = List.of(new Stop(release, period));
+        KeyCompletion completion = completionAt(stop);
+        List<Map<String, String>> keys = List.of(numerator, denominator);
+        boolean byItems = keys.stream().anyMatch(key -> asksForSum(stop, key))
+                || !numerator.keySet().equals(denominator.keySet());
+        List<Table> figures = keys.stream()
+                .map(key -> byItems && completion.hasItems(key)
+                        ? many(release, period, KeyListBody.ofSum(key), _ -> true)
+                        : one(release, period, key))
+                .toList();
+        boolean oneHasOnlyItsRollup = keys.stream()
+                .anyMatch(key -> !completion.hasItems(key)
+                        && !catalogue
+                                .chosenBy(key, completion.naming().fields())
+                                .isEmpty());
+        return RatioRow.of(
+                release.minute(),
+                figures.getFirst(),
+                figures.getLast(),
+                !(oneHasOnlyItsRollup && keys.stream().anyMatch(completion::hasItems) && byItems));
+    }
+
     /** A row for each key or, if the body names groups, for each group in the order of its first key. */
     public Table many(Release release, @Nullable Period period, KeyListBody body) {
+        return many(release, period, body, _ -> false);
+    }
+
+    private Table many(Release release, @Nullable Period period, KeyListBody body, Predicate<KeyList> wantsItems) {
         Stop stop = new Stop(release, period);
-        KeyList keys = body.keysOf(release, completionAt(List.of(stop)), room);
+        KeyList keys = body.keysOf(release, completionAt(List.of(stop)), room, wantsItems);
         RowReadings readings = read(List.of(stop), keys.encoded());
         RowLayout layout = readings.layout();
-        Sum sum = readings.sumOfAll(layout.figures(), 0, keys.sharedByAll().daysOf(0));
+        Sum sum = readings.sumOfAll(
+                body.isSpread() ? layout.figures().withListedOnly() : layout.figures(),
+                0,
+                keys.sharedByAll().daysOf(0));
+        if (body.isSpread()) {
+            sum.leaveOutUnlistedKeys();
+        }
         Map<String, Object> summary = new LinkedHashMap<>();
         summary.put("minute", Minutes.format(release.minute()));
         summary.put("sum", sum.members());
@@ -210,7 +254,13 @@ public final class LookUps {
     /** Which keys or groups had more or fewer events in a period than in an earlier one of the same length. */
     public Table movers(Period earlier, Period period, KeyListBody body) {
         Movers movers = new Movers(earlier, period, editions);
-        KeyList keys = body.keysOf(period.end(), KeyCompletion.ofChanges(movers.stops(), editions), room);
+        // Counts after the caps cannot be compared, but a group is the same when its tracks stand in, and they have
+        // estimates.
+        KeyList keys = body.keysOf(
+                period.end(),
+                KeyCompletion.ofChanges(movers.stops(), editions),
+                room,
+                given -> body.groupBy() != null && given.hasUnmeasuredRollup());
         room.reserve((long) Math.max(keys.encoded().size(), keys.groups().size()) * Movers.HEAP_BYTES_PER_ROW);
         SteadyLookUp lookUp = lookUp(Exposure.of(keys.encoded(), period.end(), movers.stops()));
         Readings readings = new Readings(lookUp, room, movers.stops(), period.end(), keys.encoded(), false);

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.RuleVersions;
 import hushcount.privacy.WatchList;
+import hushcount.privacy.adaptive.PossiblePlans;
 import java.time.Duration;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -65,6 +66,15 @@ public record Settings(
                 : new Settings(privacy.withVersions(rules), lateness, earliness, retentionDays, cellSize, watch, store);
     }
 
+    public PossiblePlans possiblePlans() {
+        return new PossiblePlans(privacy, watch);
+    }
+
+    public Settings withoutWatchList() {
+        return new Settings(
+                privacy, lateness, earliness, retentionDays, cellSize, new WatchList(0, watch.points()), store);
+    }
+
     public Settings withLateness(Lateness other) {
         return new Settings(privacy, other, earliness, retentionDays, cellSize, watch, store);
     }
@@ -75,6 +85,14 @@ public record Settings(
 
     public Settings withStore(@Nullable StoreSettings other) {
         return new Settings(privacy, lateness, earliness, retentionDays, cellSize, watch, other);
+    }
+
+    public Settings withPrivacy(Parameters other) {
+        return new Settings(other, lateness, earliness, retentionDays, cellSize, watch, store);
+    }
+
+    public Settings withEpsilonOfAtMost(double most) {
+        return privacy.epsilon() > most ? withPrivacy(privacy.withEpsilon(most)) : this;
     }
 
     /** Refuses a budget that protects nobody, unless the cluster runs on a test clock. */

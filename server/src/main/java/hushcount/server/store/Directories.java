@@ -4,11 +4,15 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Directory operations that survive a power cut. A file's name is durable only once its directory is synced. */
@@ -77,17 +81,16 @@ public final class Directories {
 
     /** The directory's own entries, sorted; none if it does not exist. */
     public static List<Path> list(Path directory) throws IOException {
-        if (!Files.isDirectory(directory)) {
-            return List.of();
-        }
         try (Stream<Path> entries = Files.list(directory)) {
             return entries.sorted().toList();
+        } catch (NoSuchFileException | NotDirectoryException _) {
+            return List.of();
         }
     }
 
     /** The regular files at any depth, sorted. */
     public static List<Path> filesUnder(Path directory) throws IOException {
-        return walk(directory).stream().filter(Files::isRegularFile).toList();
+        return walk(directory, BasicFileAttributes::isRegularFile);
     }
 
     public static Path parentOf(Path path) {
@@ -95,7 +98,12 @@ public final class Directories {
     }
 
     private static List<Path> walk(Path root) throws IOException {
-        try (Stream<Path> paths = Files.walk(root)) {
+        return walk(root, _ -> true);
+    }
+
+    /** It goes by the attributes that the walk has read, since {@link Files#isRegularFile} is false if the disk does not answer. */
+    private static List<Path> walk(Path root, Predicate<BasicFileAttributes> wanted) throws IOException {
+        try (Stream<Path> paths = Files.find(root, Integer.MAX_VALUE, (_, attributes) -> wanted.test(attributes))) {
             return paths.sorted().toList();
         } catch (UncheckedIOException e) {
             throw new IOException("cannot list " + root, e);

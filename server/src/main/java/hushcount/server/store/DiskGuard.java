@@ -15,6 +15,10 @@ public final class DiskGuard {
 
     private static final Pattern OUT_OF_ROOM = Pattern.compile("No space left on device|(Disk q|Q)uota exceeded");
 
+    public interface Write<T> {
+        T run() throws IOException;
+    }
+
     private final LongSupplier freeBytes;
     private final LongSupplier reserveBytes;
     private final long totalBytes;
@@ -82,7 +86,7 @@ public final class DiskGuard {
     }
 
     /** What is free and not claimed, down to the floor: the last of the reserve, which is kept for the logs. */
-    synchronized long unclaimedAboveFloorBytes() {
+    public synchronized long unclaimedAboveFloorBytes() {
         return freeBytes() - reserveBytes.getAsLong() / FLOOR_DIVISOR - allClaimedBytes();
     }
 
@@ -94,6 +98,19 @@ public final class DiskGuard {
             claimedBytes.put(claimant, bytes);
         }
         return fits;
+    }
+
+    /** Makes a write of up to so many bytes. If they would reach the floor, it fails as on a full disk, and the logs go on. */
+    public <T> T writeAboveFloor(long bytes, Write<T> write) throws IOException {
+        Object claimant = new Object();
+        if (!claimAboveFloor(claimant, bytes)) {
+            throw new IOException("No space left on device, but for what the logs need");
+        }
+        try {
+            return write.run();
+        } finally {
+            release(claimant);
+        }
     }
 
     public synchronized void release(Object claimant) {

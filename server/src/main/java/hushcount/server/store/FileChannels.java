@@ -14,19 +14,6 @@ public final class FileChannels {
 
     private FileChannels() {}
 
-    /** {@code Files.readAllBytes} would leave the thread a native buffer of the file's size, for as long as it lives. */
-    public static byte[] readInPieces(Path file) throws IOException {
-        try (FileChannel channel = FileChannel.open(file)) {
-            byte[] bytes = new byte[Math.toIntExact(channel.size())];
-            for (int at = 0; at < bytes.length; at += PIECE_BYTES) {
-                if (!readFully(channel, ByteBuffer.wrap(bytes, at, Math.min(PIECE_BYTES, bytes.length - at)), at)) {
-                    throw new EOFException(file + " shrank while it was read");
-                }
-            }
-            return bytes;
-        }
-    }
-
     public static void writeFully(FileChannel channel, ByteBuffer bytes, long position) throws IOException {
         for (long at = position; bytes.hasRemaining(); ) {
             at += channel.write(bytes, at);

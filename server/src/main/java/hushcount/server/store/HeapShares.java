@@ -1,13 +1,25 @@
 package hushcount.server.store;
 
+import hushcount.rpc.RpcServer;
+
 /**
- * The most heap that the queues on the events' way may take, in bytes. Each limit holds for all of a node's shards together, since
+ * The most heap that each of a node's queues and caches may take, in bytes. Each limit holds for all of the node's shards together, since
  * limits for each shard would add up to more than the heap once shards have split.
  */
 public record HeapShares(long heap) {
-    /** Producers' requests that have no answer yet. Beyond it they are told that the node is busy. */
+    /** The unanswered requests of one binary port, that of the producers or that of the peers. Beyond it the port stops reading. */
+    public long port() {
+        return heap / RpcServer.HEAP_DIVISOR;
+    }
+
+    /** Of a {@link #port}'s, those that wait for this node's verdicts. Beyond it producers are told that the node is busy. */
     public long requests() {
-        return heap / 16;
+        return port() / 2;
+    }
+
+    /** Of a {@link #port}'s, those that it passes on to other nodes of its cell. */
+    public long forwardedRequests() {
+        return port() / 2;
     }
 
     /** Judged entries that wait for room in their logs. Beyond it the rest of a round gets {@code retry}. */
@@ -30,8 +42,83 @@ public record HeapShares(long heap) {
         return heap / 32;
     }
 
+    /** The rows of events that are ahead of the clock, which wait for their minute. Beyond it further such events get {@code retry}. */
+    public long rowsAhead() {
+        return heap / 8;
+    }
+
+    /** Rows that are on their way to the counters, or wait to be counted. The more ledgers there are, the shorter each answer is. */
+    public long uncountedRows() {
+        return heap / 8;
+    }
+
+    /** The same for the rows that a relay fetches for its cell. */
+    public long relayedRows() {
+        return heap / 16;
+    }
+
+    /** What a relay keeps of those for the nodes that ask later. */
+    public long cachedRows() {
+        return Math.min(heap / 32, 32 << 20);
+    }
+
     /** Applied entries that wait for the judging threads. Beyond it followers let their slots go, and so need not replay. */
     public long entriesToReplay() {
         return heap / 20;
+    }
+
+    /** What the ledger of an older format needs to take entries back. It has no {@link #unwrittenEffects} on that day. */
+    public long olderLedgersUndo() {
+        return Math.min(heap / 16, 512 << 20);
+    }
+
+    /** The counters' journal entries that wait for the disk. */
+    public long unwrittenJournal() {
+        return heap / 32;
+    }
+
+    /** The HTTP requests that bring events, and again those that read. */
+    public long largeHttpLane() {
+        return heap / 8;
+    }
+
+    public long streamsLane() {
+        return heap / 16;
+    }
+
+    /** The HTTP requests of monitors, and again those of operators. */
+    public long smallHttpLane() {
+        return heap / 32;
+    }
+
+    /** One request at a time may go beyond its lane, up to this. */
+    public long largestHttpRequest() {
+        return heap / 3;
+    }
+
+    /** The counter shards' recent releases, kept for readers. */
+    public long cachedReleases() {
+        return heap / 8;
+    }
+
+    public long cachedCharts() {
+        return heap / 10;
+    }
+
+    public long cachedLookUps() {
+        return heap / 32;
+    }
+
+    public long cachedFieldValues() {
+        return heap / 256;
+    }
+
+    public long cachedAnswers() {
+        return heap / 32;
+    }
+
+    /** The listed keys' exact counts at the ends of long spans, and again their published ones. */
+    public long cachedSpanTotals() {
+        return heap / 32;
     }
 }

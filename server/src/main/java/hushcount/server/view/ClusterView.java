@@ -26,6 +26,11 @@ public interface ClusterView {
         return 0;
     }
 
+    /** The controller's last word. */
+    default RowAllowance rowAllowance() {
+        return RowAllowance.UNLIMITED;
+    }
+
     /** Whether the view is new enough to let a token in, which may have been revoked since. */
     default boolean knowsTokens() {
         return age().compareTo(LEASE.multipliedBy(2)) < 0;

@@ -8,7 +8,7 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /**
- * An operator's word that events of some minutes never counted, as when a producer was down past midnight. It changes no value.
+ * Says that events of some minutes never counted, as when a producer or the cluster was down past midnight. It changes no value.
  * Readers are shown it, so it must not depend on any one listener.
  *
  * @param where the values of the lost events' fields, such as region=DE; empty if any event may be lost

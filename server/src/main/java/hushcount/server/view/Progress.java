@@ -31,6 +31,9 @@ public record Progress(
     public static final String UNCLAIMED_REASON =
             "This cluster has not been restored, nor told that this is its first start, so its tokens may be revoked ones.";
 
+    public static final String OLD_STATE_REASON =
+            "The cluster is halted, and its tokens, settings and catalogue may be old ones.";
+
     /** Every report of a node has this many minutes while releases are long withheld. */
     public static final int MOST_MINUTES_AT_ONCE = 120;
 
@@ -46,6 +49,7 @@ public record Progress(
      * UNVOUCHED     the same, or enough witnesses vouch
      * UNBEGUN       the operator says that this is a first start, or RESTORED or a rollback takes its place
      * UNCLAIMED     the operator claims the cluster, or restores it
+     * REPLACED      the operator takes the store's folder back
      * </pre>
      */
     public enum Hold {
@@ -60,7 +64,9 @@ public record Progress(
         /** It has not been restored either, so its tokens may be revoked ones. */
         UNCLAIMED,
         /** A ledger's copy has found that its leader counted more than the caps allow. */
-        FAILED_AUDIT
+        FAILED_AUDIT,
+        /** Another run of the cluster has taken the store's folder over, and may publish the same minutes. None below level 7. */
+        REPLACED
     }
 
     public Progress {
@@ -97,9 +103,13 @@ public record Progress(
         return rolledBack() || !holds.isEmpty();
     }
 
-    /** Whether the cluster is halted in a way that may have cost it its operators' tokens. */
+    public boolean isHaltedOnlyBy(Hold hold) {
+        return holds(hold) && !without(hold).halted();
+    }
+
+    /** Whether the cluster is halted in a way that may have cost it orders, and so new tokens and the revocations of old ones. */
     public boolean mayLackTokens() {
-        return holds(Hold.UNCLAIMED) || rolledBack() || copied();
+        return holds(Hold.UNCLAIMED) || holds(Hold.REPLACED) || rolledBack() || copied();
     }
 
     /** Whether the next minute may have been published before. */
@@ -117,7 +127,7 @@ public record Progress(
 
     /** Whether {@code published} really is the newest minute that anyone has seen. */
     public boolean latestKnown() {
-        return !copied() && !lostTheLatest();
+        return !copied() && !holds(Hold.REPLACED) && !lostTheLatest();
     }
 
     /** Whether nothing has been published since a rollback. */

@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Instant;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -49,7 +50,7 @@ class CatalogueBackupsTest {
         public void requireRoom(long bytes) {}
 
         @Override
-        public void store(String operator, Instant restoredFrom, Ticket ticket, Draft draft) {
+        public void store(String operator, Instant restoredFrom, Supplier<Ticket> ticket, Draft draft) {
             throw new UnsupportedOperationException();
         }
     });

@@ -1,6 +1,7 @@
 package hushcount.server.catalogue;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -57,6 +58,18 @@ class HistoryTest {
             }
 
             assertThat(scale * writer.heapBytesToFinish(replaced)).isLessThan((1L << 30) / 3);
+        }
+    }
+
+    @Test
+    void aCatalogueOfAnotherFieldDoesNotDropAnEditionThatADayNeeds() throws IOException {
+        Catalogue counted = store(List.of(List.of("hit", "Hit", "Ada")), Catalogue.EMPTY, Set.of());
+        try (CatalogueWriter writer = new CatalogueWriter(folder.resolve("next"), "isrc")) {
+            writer.add(List.of("USX1"));
+
+            assertThatThrownBy(() -> writer.finish(counted, Set.of(counted.id())))
+                    .hasMessageContaining("--forget");
+            writer.finish(counted, Set.of("forgotten"));
         }
     }
 

@@ -23,6 +23,7 @@ import hushcount.server.control.state.ControllerMachine;
 import hushcount.server.control.state.ControllerState;
 import hushcount.server.control.state.ViewPatch;
 import hushcount.server.control.witness.Generations;
+import hushcount.server.control.witness.MarkWait;
 import hushcount.server.control.witness.Witness;
 import hushcount.server.identity.Genesis;
 import hushcount.server.identity.NodeDirectory;
@@ -55,6 +56,8 @@ import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -83,6 +86,7 @@ class ControllerLeaderTest implements Peers {
     private CompletableFuture<Integer> storesMark = CompletableFuture.completedFuture(0);
     private final List<CompletableFuture<OptionalInt>> unansweredMarks = new ArrayList<>();
     private boolean storeIsSilent;
+    private final Set<String> withStore = new HashSet<>();
     private ViewBoard board = new ViewBoard();
     private ControllerLeader leadership;
 
@@ -361,6 +365,51 @@ class ControllerLeaderTest implements Peers {
         assertThat(posted().accountedMinute()).isEqualTo(excused);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {6, 7})
+    void aReplacedClusterPublishesNothingUntilItTakesItsFolderBack(int level) throws Exception {
+        ControllerState state = replica.machine.state();
+        restartWith(state.withNext(state.topology().roster().with(Level.at(level))));
+        addStore();
+        storeIsSilent = true;
+        closeMinute();
+        assertThat(unansweredMarks.getLast().completeExceptionally(new MarkWait.ReplacedException()))
+                .isTrue();
+        closeMinute();
+        assertThat(posted().published()).isNull();
+        assertThat(posted().halted()).as("a hold that 6.0.0 cannot read").isEqualTo(level > 6);
+        assertThat(posted().halted() || leadership.isReplaced()).isTrue();
+
+        storeIsSilent = false;
+        order(new AdminRequest.TakeOverStore(1));
+        closeMinute();
+        assertThat(posted().published()).isNotNull();
+    }
+
+    @Test
+    void aLeaderThatCannotReachTheStoreHandsOverOnlyToANodeThatCan() throws Exception {
+        AtomicLong seconds = new AtomicLong();
+        env = (Environment) Proxy.newProxyInstance(
+                Environment.class.getClassLoader(),
+                new Class<?>[] {Environment.class},
+                (_, method, arguments) -> method.getName().equals("nanoTime")
+                        ? (Object) TimeUnit.SECONDS.toNanos(seconds.get())
+                        : method.invoke(Environment.SYSTEM, arguments));
+        restart();
+        addStore();
+        storeIsSilent = true;
+        for (; seconds.get() < 30; seconds.incrementAndGet()) {
+            report();
+        }
+        assertThat(replica.successors).as("while the store fails for all").isEmpty();
+
+        withStore.add("n3");
+        for (; seconds.get() < 45; seconds.incrementAndGet()) {
+            report();
+        }
+        assertThat(replica.successors).containsOnly("n3");
+    }
+
     private CompletableFuture<OptionalInt> mark(View view) {
         if (storeIsSilent) {
             unansweredMarks.add(new CompletableFuture<>());
@@ -554,6 +603,11 @@ class ControllerLeaderTest implements Peers {
             return archivesAreWhole
                     ? CompletableFuture.completedFuture(Json.write(0))
                     : CompletableFuture.failedFuture(new IOException(node + " lacks the day's end"));
+        }
+        if (method == PeerMethod.TRY_STORE) {
+            return withStore.contains(node)
+                    ? CompletableFuture.completedFuture(new byte[0])
+                    : CompletableFuture.failedFuture(new IOException(node + " lacks the keys"));
         }
         if (method == PeerMethod.FENCE) {
             return CompletableFuture.completedFuture(new byte[0]);

@@ -10,7 +10,6 @@ import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
-import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 class OwnersDeskTest {
@@ -19,7 +18,6 @@ class OwnersDeskTest {
 
     private final KeyPair authority;
     private final OwnersDesk desk;
-    private long nanos;
 
     OwnersDeskTest() throws GeneralSecurityException {
         authority = KeyPairGenerator.getInstance("EC").generateKeyPair();
@@ -34,52 +32,48 @@ class OwnersDeskTest {
 
     @Test
     void aProofServesOnePurpose() throws IOException {
-        assertThat(desk.standIn(answer(desk, Purpose.CLAIM))).isZero();
+        assertThat(desk.standsIn(answer(desk, Purpose.CLAIM))).isFalse();
         assertThat(desk.provesClaim(answer(desk, Purpose.STAND_IN))).isFalse();
         assertThat(desk.provesClaim(answer(desk, Purpose.CLAIM))).isTrue();
     }
 
     @Test
-    void aNonceMakesOneTokenForAFewMinutes() throws IOException {
+    void aNonceServesOneRequest() throws IOException {
         String first = answer(desk, Purpose.STAND_IN);
         String second = answer(desk, Purpose.STAND_IN);
-        assertThat(desk.standIn(first)).isEqualTo(OwnersDesk.STAND_IN_LIFE);
-        assertThat(desk.standIn(second)).isZero();
-
-        nanos += OwnersDesk.STAND_IN_LIFE.minusSeconds(1).toNanos();
-        assertThat(desk.standIn(first)).isEqualTo(Duration.ofSeconds(1));
-        nanos += Duration.ofSeconds(1).toNanos();
-        assertThat(desk.standIn(first)).isZero();
-        assertThat(desk.standIn(answer(desk, Purpose.STAND_IN))).isPositive();
+        assertThat(desk.standsIn(first)).isTrue();
+        assertThat(desk.standsIn(first)).isFalse();
+        assertThat(desk.standsIn(second)).isFalse();
+        assertThat(desk.standsIn(answer(desk, Purpose.STAND_IN))).isTrue();
     }
 
     @Test
     void noProofOutlastsItsHalt() throws IOException {
         String used = answer(desk, Purpose.STAND_IN);
-        assertThat(desk.standIn(used)).isPositive();
+        assertThat(desk.standsIn(used)).isTrue();
         String unused = answer(desk, Purpose.STAND_IN);
         String claim = answer(desk, Purpose.CLAIM);
         desk.follow(RUNNING);
         desk.follow(HALTED);
         assertThat(desk.challenge()).isPresent();
-        assertThat(desk.standIn(used)).isZero();
-        assertThat(desk.standIn(unused)).isZero();
+        assertThat(desk.standsIn(used)).isFalse();
+        assertThat(desk.standsIn(unused)).isFalse();
         assertThat(desk.provesClaim(claim)).isFalse();
     }
 
     @Test
     void aProofForARehearsalOrAnotherClusterOpensNothing() throws IOException {
         Challenge own = desk.challenge().orElseThrow();
-        assertThat(desk.standIn(answer(haltedDesk(), Purpose.STAND_IN))).isZero();
-        assertThat(desk.standIn(OwnersProof.make(
+        assertThat(desk.standsIn(answer(haltedDesk(), Purpose.STAND_IN))).isFalse();
+        assertThat(desk.standsIn(OwnersProof.make(
                         authority.getPrivate(), new Challenge("other", own.nonce()), Purpose.STAND_IN)))
-                .isZero();
-        assertThat(desk.standIn("no proof")).isZero();
+                .isFalse();
+        assertThat(desk.standsIn("no proof")).isFalse();
         assertThat(desk.challenge()).as("strangers use up no nonce").contains(own);
     }
 
     private OwnersDesk haltedDesk() {
-        OwnersDesk halted = new OwnersDesk("cluster", authority.getPublic(), () -> nanos);
+        OwnersDesk halted = new OwnersDesk("cluster", authority.getPublic());
         halted.follow(HALTED);
         return halted;
     }

@@ -120,6 +120,9 @@ public final class PaperCluster {
     /** The nodes that have that day after all, and do not pass it on. */
     public final Set<String> withLastCopies = new HashSet<>();
 
+    /** Nodes that report a copy of every ledger, also of those that they should have removed. */
+    public final Set<String> withFormerCopies = new HashSet<>();
+
     public final Set<String> withUnknownDay = new HashSet<>();
 
     /** What each copy of a ledger reports, from the next minute on. */
@@ -239,7 +242,7 @@ public final class PaperCluster {
                                 : state.view().sharedFiles(),
                         controllerCopies.getOrDefault(node, NodeReport.ControllerCopy.WORKING),
                         topology.ledgers().stream()
-                                .filter(shard -> shard.placement().heldBy(node))
+                                .filter(shard -> shard.placement().heldBy(node) || withFormerCopies.contains(node))
                                 .map(shard -> ledger(node, shard))
                                 .toList(),
                         IntStream.range(0, topology.counters().size())

@@ -5,6 +5,7 @@ import hushcount.server.raft.Continuity;
 import hushcount.server.raft.Replica;
 import hushcount.server.raft.ReplicaStatus;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -12,6 +13,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /** A replica of the controller that commits each entry at once, unless it is told to fail. */
 final class StagedReplica implements Replica {
+    final List<String> successors = new ArrayList<>();
     final ControllerMachine machine = new ControllerMachine(() -> {});
     final AtomicInteger overrides = new AtomicInteger();
     /** Counts the times that it was asked whether it leads. */
@@ -49,7 +51,9 @@ final class StagedReplica implements Replica {
     }
 
     @Override
-    public void transferLeadership(String nodeId) {}
+    public void transferLeadership(String nodeId) {
+        successors.add(nodeId);
+    }
 
     @Override
     public void changeMembers(List<String> members) {}

@@ -38,7 +38,7 @@ class GatheringTest {
                         rows(MINUTE, 100, true),
                         rows(MINUTE - 1, 100, false),
                         rows(MINUTE, DeltaFeed.ENOUGH_BYTES, false),
-                        new Arrival(USUAL.from(), new BitSet(), DeadEnd.TRIMMED)))
+                        new Arrival(USUAL.from(), new BitSet(), DeadEnd.TRIMMED, DeltaFeed.ENOUGH_BYTES)))
                 .allSatisfy(urgent -> assertThat(waitAfterRound(START + 20_000, 100, USUAL, urgent))
                         .isZero());
     }
@@ -52,6 +52,7 @@ class GatheringTest {
     private static Arrival rows(int minute, int bytes, boolean seals) {
         Cursor next = new Cursor(1, 1, 1, seals ? minute : minute - 1);
         Slice slice = new Slice(0, new byte[bytes], 0, bytes);
-        return new Arrival(Cursor.first(1, minute), new BitSet(), new Deltas(List.of(slice), next, null));
+        return new Arrival(
+                Cursor.first(1, minute), new BitSet(), new Deltas(List.of(slice), next, null), DeltaFeed.ENOUGH_BYTES);
     }
 }

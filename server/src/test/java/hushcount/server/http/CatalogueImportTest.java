@@ -71,8 +71,50 @@ class CatalogueImportTest extends WithStagedNode {
     void aNameInBracketsAmongOthersStaysANameWithAWarning() throws Exception {
         assertThat(warnings("", "track,artist\nhit,[unknown]\nhit,Ada")).contains("[unknown]", "'artist=[]'");
         assertThat(groups("artist")).containsExactlyInAnyOrder("[unknown]", "Ada");
-        assertThat(warnings("", "track,artist\nhit,\"[{'name': 'Ada'}]\"")).contains("export their names alone");
-        assertThat(warnings("", "track,album\nhit,['Low Tide']")).contains("'album=[]'");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '!', quoteCharacter = '`', textBlock = """
+            artist ! "[{'name': 'Ada'}]" ! export the names alone
+            album ! ['Low Tide'] ! 'album=[]'
+            label ! {Domino} ! 'label=[]'
+            artist ! "[Ada, Bo]" ! 'artist=[]'
+            artist ! [np.str_('Ada')] ! 'artist=[]'
+            artist ! "WrappedArray(Ada, Bo)" ! export the names alone
+            artist ! ['Guns N' Roses'] ! export the names alone
+            """)
+    void aNameThatLooksLikeAProgramsPrintoutIsRefusedUntilItIsCalledAName(String column, String cell, String advice)
+            throws Exception {
+        String file = "track," + column + "\nb-side,Cy\nhit," + cell;
+
+        assertThat(store("", file).refusal()).contains("line 3", advice);
+        assertThat(store("?split_" + column + "=", file).status()).isEqualTo(200);
+    }
+
+    @Test
+    void clickHousesListsAreUnescapedOnce() throws Exception {
+        store("?csv=backslashes", "track\ttitle\tartist\nhit\tDon\\'t Cry\t['Guns N\\' Roses','AC\\\\DC']");
+
+        assertThat(groups("artist")).containsExactlyInAnyOrder("Guns N' Roses", "AC\\DC");
+        assertThat(groups("title")).containsExactly("Don't Cry");
+    }
+
+    @Test
+    void postgresqlsBareNamesMayFirstComeAfterManyQuotedOnes() throws Exception {
+        String quoted = IntStream.range(0, 300)
+                .mapToObj(n -> "t" + n + ",\"{\"\"Anchor Records\"\"}\"\n")
+                .collect(Collectors.joining());
+
+        assertThat(warnings("", "track,label\n" + quoted + "hit,{Domino}\nhit,{[unknown]}"))
+                .isEmpty();
+        assertThat(groups("label")).containsExactlyInAnyOrder("Domino", "[unknown]");
+    }
+
+    @Test
+    void numPysNumbersAreIds() throws Exception {
+        store("", "track,artist,artist_id\nhit,['Ada' 'Bo'],[ 9 12]\nhit,['Cy'],[13.]");
+
+        assertThat(groups("artist_id")).containsExactlyInAnyOrder("9", "12", "13");
     }
 
     @Test
@@ -118,7 +160,7 @@ class CatalogueImportTest extends WithStagedNode {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"NULL", "\\N", "None", "nan", "#N/A", "[]"})
+    @ValueSource(strings = {"NULL", "\\N", "None", "nan", "#N/A", "[]", "character(0)"})
     void aDumpsNullIsNoArtist(String cell) throws Exception {
         JsonNode stored = store("", "track,title,artist\nhit,One," + cell).json();
 
@@ -129,7 +171,8 @@ class CatalogueImportTest extends WithStagedNode {
     @ValueSource(
             strings = {
                 "2020-03-06T05:00Z",
-                "2020-03-06T05:00:30.000Z",
+                "2020-03-06T05:00:00.000Z",
+                "2020-03-06T04:59:00.001Z",
                 "2020-03-06 00:00:00-05",
                 "2020-03-06T14:00:00+0900",
                 "2020-03-05T23:00-06:00",
@@ -149,15 +192,19 @@ class CatalogueImportTest extends WithStagedNode {
     }
 
     @Test
-    void aTimeWithoutAnOffsetIsLeftOutWithAWarningUnlessItIsADatabasesMidnight() throws Exception {
-        assertThat(warnings("", "track,released\nhit,2020-03-06 00:00:00")).isEmpty();
-        assertThat(warnings("", "track,released\nhit,2020-03-06 05:00")).contains("no offset from UTC");
-        assertThat(warnings("", "track,released\nhit,2020/3/6 5:00 PM")).contains("no offset from UTC");
-        assertThat(warnings("?date_format=M/d/yyyy+HH:mm", "track,released\nhit,3/6/2020 17:00"))
-                .contains("no offset from UTC");
-        assertThat(warnings("?date_format=M/d/yyyy+h:mm", "track,released\nhit,3/6/2020 5:00"))
-                .contains("no offset from UTC");
-        assertThat(groups("released")).containsExactly("2020-03-06");
+    void aTimeWithoutAnOffsetIsRefusedUnlessItHasPassedEverywhereOrIsADatabasesMidnight() throws Exception {
+        assertThat(warnings("", "track,released\nhit,2030-03-06 00:00:00")).isEmpty();
+        for (String[] cell : new String[][] {
+            {"", "Y-03-06 05:00"},
+            {"", "Y/3/6 5:00 PM"},
+            {"?date_format=M/d/yyyy+HH:mm", "3/6/Y 17:00"},
+            {"?date_format=M/d/yyyy+h:mm", "3/6/Y 5:00"}
+        }) {
+            String file = "track,released\nhit," + cell[1];
+            assertThat(store(cell[0], file.replace("Y", "2030")).refusal()).contains("no offset from UTC");
+            assertThat(warnings(cell[0], file.replace("Y", "2020"))).isEmpty();
+            assertThat(groups("released")).containsExactly("2020-03-06");
+        }
     }
 
     @Test

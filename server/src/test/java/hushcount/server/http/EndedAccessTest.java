@@ -11,9 +11,12 @@ import java.net.Socket;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
 import java.util.Iterator;
+import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Requests that were let in before their token, or their day, ended. */
 class EndedAccessTest extends WithStagedNode {
@@ -37,6 +40,19 @@ class EndedAccessTest extends WithStagedNode {
     }
 
     @Test
+    void noTokenReadsWhileARollbackMayHaveUndoneItsRevocation() throws Exception {
+        List<String> paths = List.of("/v1/top?minute=2026-03-06T05:00:00Z", "/v1/privacy?day=2026-03-06");
+        for (String path : paths) {
+            assertThat(node.get(path).status()).isEqualTo(200);
+        }
+        node.controller.lostThrough = StagedController.LATEST + 5;
+        node.controller.announce();
+        for (String path : paths) {
+            assertThat(node.get(path).refusal()).startsWith("503").contains("may be old ones");
+        }
+    }
+
+    @Test
     void eventsThatWereJudgedGetTheirVerdictsAfterTheRevocation() throws Exception {
         node.whenJudging = () -> {
             node.controller.tokens.clear();
@@ -49,11 +65,25 @@ class EndedAccessTest extends WithStagedNode {
                 .isEqualTo(200);
     }
 
-    @Test
-    void anAnswerAcknowledgesNothingOfADayThatWasAbandonedMeanwhile() throws Exception {
+    @ParameterizedTest
+    @ValueSource(strings = {"2026-03-07T00:00:00Z", "2026-03-06T00:00:00Z"})
+    void anAnswerAcknowledgesNothingOfADayThatWasAbandonedMeanwhile(String resumes) throws Exception {
         node.whenJudging = () -> {
             node.controller.published = StagedController.minute("2026-03-06T00:00:00Z");
-            node.controller.firstOfOrigin = StagedController.minute("2026-03-07T00:00:00Z");
+            node.controller.firstOfOrigin = StagedController.minute(resumes);
+            node.controller.announce();
+        };
+        assertThat(node.post("ingest", "/v1/events", IngestTest.NDJSON, IngestTest.event("e"))
+                        .json()
+                        .required("results")
+                        .findValuesAsString("status"))
+                .containsExactly("retry");
+    }
+
+    @Test
+    void anAnswerAcknowledgesNothingIfAShardWasDeclaredLostMeanwhile() throws Exception {
+        node.whenJudging = () -> {
+            node.controller.lastRescue = 1;
             node.controller.announce();
         };
         assertThat(node.post("ingest", "/v1/events", IngestTest.NDJSON, IngestTest.event("e"))

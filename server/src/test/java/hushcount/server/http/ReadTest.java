@@ -96,7 +96,6 @@ class ReadTest extends WithStagedNode {
         }
         assertThat(node.get("/v1/privacy?day=2026-03-07").status()).isEqualTo(404);
         node.controller.firstRetainedDay = Minutes.day(LATEST);
-        node.controller.lostThrough = LATEST + 5;
         node.controller.announce();
         for (String path : List.of(
                 "/v1/top?minute=2026-03-05T23:00:00Z",
@@ -105,6 +104,8 @@ class ReadTest extends WithStagedNode {
                 "/v1/releases/stream?from=2026-03-05T23:00:00Z")) {
             assertThat(node.get(path).status()).as(path).isEqualTo(410);
         }
+        node.controller.lostThrough = LATEST + 5;
+        node.controller.announce();
         for (String path : List.of(
                 "/v1/releases/latest", "/v1/top?minute=2026-03-06T05:01:00Z", "/v1/series?day=2026-03-06&" + HIT)) {
             assertThat(node.get(path).status()).as(path).isEqualTo(503);
@@ -112,6 +113,7 @@ class ReadTest extends WithStagedNode {
         node.controller.lostThrough = 0;
         node.controller.firstRetainedDay = 0;
         node.controller.published = FIRST - 1;
+        node.controller.announce();
         assertThat(node.get("/v1/releases/latest").status()).isEqualTo(404);
     }
 

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 
 /** Keeps catalogues in a folder, and has the staged controller name the newest. */
 final class StagedCatalogue implements CatalogueStore {
@@ -49,7 +50,7 @@ final class StagedCatalogue implements CatalogueStore {
     public void requireRoom(long bytes) {}
 
     @Override
-    public void store(String operator, Instant restoredFrom, Ticket ticket, Draft draft) throws IOException {
+    public void store(String operator, Instant restoredFrom, Supplier<Ticket> ticket, Draft draft) throws IOException {
         Path file = Files.createTempFile(directory, "catalogue", "");
         draft.writeTo(file);
         files.put(file.toString(), CheckedFile.open(file, () -> {}));

@@ -36,15 +36,25 @@ class CapacityTest {
         assertThat(capacity.hasSteadyDisk()).isTrue();
 
         freeBytes.set(0);
-        capacity.measure(none, none, 0);
+        capacity.measure(none, none, 0, 0);
         freeBytes.set(1L << 40);
         clock.advanceMillis(59_000);
-        capacity.measure(none, none, 0);
+        capacity.measure(none, none, 0, 0);
         assertThat(capacity.hasDisk()).isTrue();
         assertThat(capacity.hasSteadyDisk()).isFalse();
 
         clock.advanceMillis(1_000);
         assertThat(capacity.hasSteadyDisk()).isTrue();
+    }
+
+    @Test
+    void theReserveKeepsRoomForWhatCountersWillMakeOfTheWaitingRows() {
+        var capacity = new Capacity(Environment.SYSTEM, new DiskGuard(() -> 300 << 20, 100 << 20), () -> 0, () -> 0);
+        var none = new LongSummaryStatistics();
+        capacity.measure(none, none, 0, 150 << 20);
+        assertThat(capacity.hasDisk()).isTrue();
+        capacity.measure(none, none, 0, 250 << 20);
+        assertThat(capacity.hasDisk()).isFalse();
     }
 
     @Test

@@ -4,11 +4,10 @@ import static hushcount.server.ledger.BareLedgers.until;
 import static hushcount.server.ledger.Fixtures.DAY;
 import static hushcount.server.ledger.Fixtures.NOON;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import hushcount.env.Environment;
 import hushcount.fixtures.Eventually;
-import hushcount.fixtures.KnownBug;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Caps;
 import hushcount.server.admin.LedgerTrouble;
@@ -22,10 +21,12 @@ import hushcount.server.shuffle.outbox.Outbox;
 import hushcount.server.shuffle.outbox.Slice;
 import hushcount.server.store.DayKey;
 import hushcount.server.store.Directories;
+import hushcount.server.store.HeapShares;
 import hushcount.server.view.ClusterView;
 import hushcount.server.view.LedgerShard;
 import hushcount.server.view.Placement;
 import hushcount.server.view.Progress;
+import hushcount.server.view.RowAllowance;
 import hushcount.wire.ByteReader;
 import hushcount.wire.HashRange;
 import hushcount.wire.Ingest;
@@ -35,6 +36,7 @@ import hushcount.wire.Verdict;
 import hushcount.wire.Verdicts;
 import java.io.File;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -45,6 +47,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -114,13 +117,60 @@ class LedgerServiceTest {
     }
 
     @Test
-    @KnownBug(ids = "H304", shownBy = "keys fill the memory")
-    void keysThatWereAcknowledgedWhileNothingWasCountedStillFindRoom() throws IOException {
-        int memoryBytes = 24 << 20;
-        Pages pages = new Pages(root.resolve("pages"), memoryBytes);
-        try (Pages.Lease day = pages.lease()) {
-            assertThatCode(() -> IntStream.range(0, memoryBytes / Pages.BYTES).forEach(_ -> day.resident()))
-                    .doesNotThrowAnyException();
+    void noMoreKeysAreAcknowledgedThanAbsentCountersHaveRoomForAndMinutesStillClose() throws IOException {
+        try (BareLedgers ledgers = new BareLedgers(root, List.of("a"))) {
+            assertThat(ledgers.send(1, new Event(1, 1, T0, "x")).verdict(0)).isEqualTo(Verdict.COUNTED);
+            ledgers.setRowAllowance(new RowAllowance(0));
+            Event refused = new Event(2, 2, T0, "y");
+            assertThat(ledgers.offer("a", 1, refused)).isInstanceOf(Ingest.Busy.class);
+            ledgers.setClock(NOON + 1);
+            assertThat(Fixtures.sums(minuteAfter(ledgers.on("a"), START).slices()))
+                    .isEqualTo(Map.of("x/US", 1L));
+
+            ledgers.setRowAllowance(new RowAllowance(1000));
+            assertThat(ledgers.send(1, refused).verdict(0)).isEqualTo(Verdict.COUNTED);
+            AtomicInteger ids = new AtomicInteger(2);
+            until(() -> {
+                Event[] newKeys = IntStream.generate(ids::incrementAndGet)
+                        .limit(2000)
+                        .mapToObj(id -> new Event(id, id, T0, "x".repeat(100) + id))
+                        .toArray(Event[]::new);
+                var _ = ledgers.offerAsAsked("a", 1, newKeys);
+                return ledgers.on("a").backlogs().stream().anyMatch(line -> line.contains("counters that are away"));
+            });
+            assertThat(ledgers.offer("a", 1, refused)).isInstanceOf(Ingest.Busy.class);
+
+            ledgers.setRowAllowance(RowAllowance.UNLIMITED);
+            assertThat(ledgers.send(1, refused).verdict(0)).isEqualTo(Verdict.DUPLICATE);
+        }
+    }
+
+    @Test
+    void eventsOfLaterMinutesWaitOnceTheirRowsFillTheirShareOfTheHeap() throws IOException {
+        long heap = 1 << 20;
+        Environment small = (Environment) Proxy.newProxyInstance(
+                Environment.class.getClassLoader(),
+                new Class<?>[] {Environment.class},
+                (_, method, arguments) ->
+                        method.getName().equals("maxHeapBytes") ? heap : method.invoke(Environment.SYSTEM, arguments));
+        try (BareLedgers ledgers = new BareLedgers(root, List.of())) {
+            ledgers.place(new LedgerShard(1, HashRange.ALL, Placement.on(List.of("a")), 0, 0, null));
+            ledgers.start("a", ledgers, small, ledgers.clock);
+            String padding = "x".repeat(100);
+            long counted = 0;
+            for (int first = 0; first < 3000; first += 100) {
+                Event[] ahead = IntStream.range(first, first + 100)
+                        .mapToObj(each -> new Event(each, each, T0 + 120_000, padding + each))
+                        .toArray(Event[]::new);
+                counted += ledgers.send(1, ahead).count(Verdict.COUNTED);
+            }
+            assertThat(counted * padding.length()).isBetween(1L, new HeapShares(heap).rowsAhead());
+            assertThat(ledgers.send(1, new Event(-1, -1, T0, "now")).verdict(0)).isEqualTo(Verdict.COUNTED);
+
+            Event waiting = new Event(2999, 2999, T0 + 120_000, padding + 2999);
+            assertThat(ledgers.send(1, waiting).verdict(0)).isEqualTo(Verdict.RETRY);
+            ledgers.setClock(NOON + 2);
+            until(() -> ledgers.send(1, waiting).verdict(0).acknowledged());
         }
     }
 

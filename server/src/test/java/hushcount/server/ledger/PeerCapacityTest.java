@@ -5,10 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.env.Environment;
 import hushcount.server.ledger.Backlogs.Pressures;
+import hushcount.server.peer.PeerMethod;
+import hushcount.server.peer.Peers;
 import hushcount.server.store.MemoryNetwork;
 import hushcount.server.view.Placement;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class PeerCapacityTest {
@@ -56,17 +60,42 @@ class PeerCapacityTest {
         assertThat(leader.pressureOnMajority(SHARD, on("slow", "prompt"), 0)).isZero();
     }
 
+    @Test
+    void theSmallestHeapDecidesHowManyRowsMayBeAhead() {
+        node("alike", true, true);
+        var _ = new PeerCapacity(
+                Environment.SYSTEM, network.join("small"), () -> true, List::of, () -> Pressures.NONE, () -> 10);
+        until(() -> leader.onOtherNodes(SHARD, on("alike", "small"))
+                && leader.leastHeapAheadPerShare(on("alike", "small")) == 10);
+        assertThat(leader.leastHeapAheadPerShare(on("alike", "silent"))).isEqualTo(1000);
+    }
+
+    @Test
+    void release6IsAnsweredInItsOwnFormatAndUnderstood() {
+        Peers old = network.join("old");
+        byte[] answer = old.call(Peers.Lane.CONTROL, "leader", PeerMethod.ROOM, new byte[0], Duration.ofMinutes(1))
+                .join();
+        assertThat(answer).containsExactly(4, 1, 0, 0, 0, 0, 0, 0, 0, 0, 0);
+
+        answer[1] = 0;
+        old.register(PeerMethod.ROOM, _ -> CompletableFuture.completedFuture(answer));
+        until(() -> !leader.onOtherNodes(SHARD, on("old", "silent")));
+        assertThat(leader.leastHeapAheadPerShare(on("old", "silent"))).isEqualTo(1000);
+    }
+
     private PeerCapacity node(String id, boolean disk, boolean memory) {
         return new PeerCapacity(
                 Environment.SYSTEM,
                 network.join(id),
                 () -> disk,
                 () -> memory ? List.of() : List.of(SHARD),
-                () -> Pressures.NONE);
+                () -> Pressures.NONE,
+                () -> 1000);
     }
 
     private PeerCapacity nodeThatIsBehind(String id, Pressures pressures) {
-        return new PeerCapacity(Environment.SYSTEM, network.join(id), () -> true, List::of, () -> pressures);
+        return new PeerCapacity(
+                Environment.SYSTEM, network.join(id), () -> true, List::of, () -> pressures, () -> 1000);
     }
 
     private static Placement on(String first, String second) {

@@ -11,6 +11,7 @@ public abstract class StagedViews implements ClusterView {
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
     private volatile View view;
     private volatile Optional<RealTime> realTime = Optional.empty();
+    private volatile RowAllowance rowAllowance = RowAllowance.UNLIMITED;
     private volatile Duration age = Duration.ZERO;
 
     @Override
@@ -30,6 +31,15 @@ public abstract class StagedViews implements ClusterView {
 
     public final void setRealTime(RealTime told) {
         realTime = Optional.of(told);
+    }
+
+    @Override
+    public final RowAllowance rowAllowance() {
+        return rowAllowance;
+    }
+
+    public final void setRowAllowance(RowAllowance told) {
+        rowAllowance = told;
     }
 
     public final void setAge(Duration unconfirmed) {

@@ -22,6 +22,7 @@ final class Processor {
             Stream.generate(ArrayDeque<Strand>::new).limit(WEIGHTS.length).toList();
     private final List<Strand> blocked = new ArrayList<>();
     private final Runnable dispatch = this::dispatch;
+    private final Runnable retry = this::retryMonitors;
     private boolean dispatching;
     private boolean paused;
     private long chargedNanos;
@@ -108,6 +109,11 @@ final class Processor {
             Strand strand = blocked.removeFirst();
             VirtualThreads.unblock(strand.thread);
             run(strand);
+        }
+        // A real thread may hold a monitor too, such as that of the test's output, and no dispatch follows when it lets
+        // go.
+        if (!blocked.isEmpty()) {
+            scheduler.whenIdle(retry);
         }
     }
 

@@ -3,8 +3,10 @@ package hushcount.simulation.machine;
 import hushcount.env.Environment;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -26,6 +28,7 @@ public final class Scheduler {
             Stream.<List<Task>>generate(ArrayList::new).limit(SLOTS).toList();
 
     private final PriorityQueue<Task> due = new PriorityQueue<>();
+    private final Set<Runnable> whenIdle = new LinkedHashSet<>();
     private long openSlot;
     private long nowNanos;
     private long made;
@@ -128,6 +131,11 @@ public final class Scheduler {
         return result.join();
     }
 
+    /** The action runs once nothing at all is scheduled, so it changes no run that would end without it. */
+    void whenIdle(Runnable action) {
+        whenIdle.add(action);
+    }
+
     boolean isRunBy(Thread thread) {
         return carrier.equals(thread);
     }
@@ -135,6 +143,10 @@ public final class Scheduler {
     private void step() {
         while (due.isEmpty()) {
             openNextSlot();
+            if (due.isEmpty() && openSlot % SLOTS == 0 && wheel.stream().allMatch(List::isEmpty)) {
+                whenIdle.forEach(action -> after(0, action));
+                whenIdle.clear();
+            }
         }
         Task task = due.remove();
         Runnable action = task.action;

@@ -7,14 +7,13 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
-/** Brings the catalogue, the embargo's minute and the incidents up to date, within the caller's transaction. */
+/** Brings the catalogue and the embargo's minute up to date, within the caller's transaction. */
 record CatalogueCopy(Database database, Layout layout, Source source) {
     private static final List<String> COLUMNS =
             List.of("id", "title", "artist", "album", "label", "released", "artist_id", "album_id");
 
     /** Returns whether records may have changed. */
     boolean refresh() {
-        copyIncidents();
         String known =
                 database.text("SELECT catalogue_version FROM hushcount_export").orElse(null);
         // Whether the old records stay is known only once the answer has begun, and no statement can run during a COPY.
@@ -75,21 +74,5 @@ record CatalogueCopy(Database database, Layout layout, Source source) {
             JsonNode field = head().required("field");
             return field.isNull() || field.asString().equals(layout.item());
         }
-    }
-
-    private void copyIncidents() {
-        List<JsonNode> incidents = source.incidents();
-        database.update("DELETE FROM incident_rows");
-        database.copy("incident_rows", copy -> {
-            for (JsonNode incident : incidents) {
-                List<@Nullable Object> cells = new ArrayList<>();
-                layout.fields()
-                        .forEach(field -> cells.add(
-                                FigureRows.cell(incident.required("where").path(field))));
-                cells.add(incident.required("first_minute").asString());
-                cells.add(incident.required("last_minute").asString());
-                copy.accept(cells);
-            }
-        });
     }
 }

@@ -5,45 +5,51 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import hushcount.cli.api.Failure;
 import hushcount.formats.Minutes;
 import java.io.Serial;
+import java.security.cert.CertificateException;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Properties;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.postgresql.Driver;
 import org.postgresql.PGConnection;
-import org.postgresql.PGProperty;
 import org.postgresql.copy.CopyIn;
 
-/** One connection, whose search path is the export's schema. */
+/** One connection. In its transactions, the search path is the export's schema. */
 final class Database implements AutoCloseable {
     /** The oldest that is tested. */
     private static final int LEAST_VERSION = 15;
 
     private static final int COPY_CHARACTERS = 1 << 16;
 
-    /** An exporter that hangs or vanishes must not keep another from taking over for ever. */
-    private static final String SESSION = """
-            SET idle_in_transaction_session_timeout = '5min';
-            SET statement_timeout = '30min';
-            SET tcp_keepalives_idle = 30;
-            SET tcp_keepalives_interval = 10;
-            SET tcp_keepalives_count = 3;
-            SET default_transaction_isolation = 'read committed'
+    /**
+     * All for one transaction, since a pooler may give the next another session. The limits keep an exporter that hangs or vanishes from
+     * blocking another, and replace the database's own, which are meant for short queries.
+     */
+    private static final String BEGIN = """
+            BEGIN ISOLATION LEVEL READ COMMITTED;
+            SET LOCAL idle_in_transaction_session_timeout = '5min';
+            SET LOCAL statement_timeout = '30min';
+            SET LOCAL lock_timeout = 0;
+            SET LOCAL tcp_keepalives_idle = 30;
+            SET LOCAL tcp_keepalives_interval = 10;
+            SET LOCAL tcp_keepalives_count = 3;
+            SELECT set_config('transaction_timeout', '0', true) WHERE current_setting('transaction_timeout', true) IS NOT NULL;
             """;
 
-    /** A little longer than a statement may take. */
-    private static final int SILENCE_SECONDS = 31 * 60;
+    /** A little longer than a statement may take. {@link StallWatch} notices a lost server long before. */
+    private static final Duration SILENCE = Duration.ofMinutes(31);
 
     /** An error of the database or of the way to it. */
     static final class Trouble extends RuntimeException {
@@ -53,16 +59,16 @@ final class Database implements AutoCloseable {
         /** Classes of SQLSTATE: connections, rollbacks, lack of resources, shutdowns and timeouts. */
         private static final Set<String> PASSING = Set.of("08", "40", "53", "57");
 
-        /** The server is a standby for now, or has ended an idle transaction. */
-        private static final Set<String> ALSO_PASSING = Set.of("25006", "25P03");
+        /** The server is a standby for now, or has ended a transaction or a wait for a lock at its time limit. */
+        private static final Set<String> ALSO_PASSING = Set.of("25006", "25P03", "25P04", "55P03");
 
         /** The driver's own refusal to log in, as when it has no password. */
         private static final String REJECTED = "08004";
 
         private final String state;
 
-        Trouble(SQLException cause) {
-            super("PostgreSQL: " + cause.getMessage(), cause);
+        Trouble(String message, SQLException cause) {
+            super("PostgreSQL: " + message, cause);
             state = Objects.requireNonNullElse(cause.getSQLState(), "08006");
         }
 
@@ -80,43 +86,54 @@ final class Database implements AutoCloseable {
         T read(ResultSet row) throws SQLException;
     }
 
+    private final Address address;
     private final Connection connection;
-    private final @Nullable String namedSchema;
+    private final StallWatch watch;
 
-    Database(String url) {
-        Properties defaults = new Properties();
-        PGProperty.APPLICATION_NAME.set(defaults, "hushcount export");
-        PGProperty.TCP_KEEP_ALIVE.set(defaults, true);
-        PGProperty.SOCKET_TIMEOUT.set(defaults, SILENCE_SECONDS);
-        Optional.ofNullable(System.getenv("PGPASSWORD")).ifPresent(word -> PGProperty.PASSWORD.set(defaults, word));
-        Properties parsed = Driver.parseURL(url, defaults);
-        if (parsed == null) {
-            // It may hold a password, so it is not repeated.
-            throw Failure.misuse("--to must be a time, or a URL like jdbc:postgresql://HOST:5432/DATABASE?user=NAME");
+    /** As an identifier. It is empty until {@link #prepare} has chosen it. */
+    private String schema = "";
+
+    Database(Address address) {
+        this(address, StallWatch.FROZEN_AFTER);
+    }
+
+    Database(Address address, Duration frozenAfter) {
+        this.address = address;
+        connection = connect(address);
+        watch = new StallWatch(address, frozenAfter, this::abort);
+    }
+
+    private static Connection connect(Address address) {
+        try {
+            return address.connect(SILENCE);
+        } catch (SQLException e) {
+            // The driver has no state of its own for these, and its messages are translated.
+            boolean isAboutTls = Stream.<Throwable>iterate(e, Objects::nonNull, Throwable::getCause)
+                            .anyMatch(CertificateException.class::isInstance)
+                    || String.valueOf(e.getMessage()).matches("(?si).*(SSL|hostnameverifier).*");
+            String advice = isAboutTls && address.checksCertificateUnasked()
+                    ? " The server's certificate is checked. Add sslrootcert=FILE to the URL to name its authority, or sslmode=prefer to do without."
+                    : "";
+            throw new Trouble(e.getMessage() + advice, e);
         }
-        namedSchema = PGProperty.CURRENT_SCHEMA.getOrDefault(parsed);
-        connection = attempt(() -> new Driver().connect(url, defaults));
     }
 
     /** Checks the server, and chooses the schema. One that the URL names is made if it is missing. */
     void prepare() {
-        if (attempt(() -> connection.getMetaData().getDatabaseMajorVersion()) < LEAST_VERSION
-                || !text("SHOW server_encoding").equals(Optional.of("UTF8"))) {
-            throw new Failure("the database must run PostgreSQL " + LEAST_VERSION + " or later, and be in UTF8");
-        }
-        script(SESSION);
         transact(() -> {
-            lockForCreation();
-            if (namedSchema != null && text("SELECT current_schema()").isEmpty()) {
-                String schema = Text.identifier(
-                        text("SELECT (parse_ident(?))[1]", namedSchema).orElseThrow());
-                script("CREATE SCHEMA " + schema + "; GRANT USAGE ON SCHEMA " + schema + " TO PUBLIC");
+            if (attempt(() -> connection.getMetaData().getDatabaseMajorVersion()) < LEAST_VERSION
+                    || !text("SHOW server_encoding").equals(Optional.of("UTF8"))) {
+                throw new Failure("the database must run PostgreSQL " + LEAST_VERSION + " or later, and be in UTF8");
             }
-            // With the temporary schema last, no reader's own table can stand in for one of these in a function.
-            script("SET search_path = "
-                    + Text.identifier(text("SELECT current_schema()")
-                            .orElseThrow(() -> new Failure("name a schema in the URL, with currentSchema=NAME")))
-                    + ", pg_temp");
+            String name = Text.identifier(Optional.ofNullable(address.schema())
+                    .or(() -> text("SELECT current_schema()"))
+                    .orElseThrow(() -> new Failure("name a schema in the URL, with currentSchema=NAME")));
+            lockForCreation();
+            if (text("SELECT to_regnamespace(?)", name).isEmpty()) {
+                script("CREATE SCHEMA " + name + "; GRANT USAGE ON SCHEMA " + name + " TO PUBLIC");
+            }
+            schema = name;
+            return true;
         });
     }
 
@@ -125,16 +142,23 @@ final class Database implements AutoCloseable {
         script("SELECT pg_advisory_xact_lock(hashtext('hushcount export'))");
     }
 
-    void transact(Runnable work) {
-        script("BEGIN");
+    <T> T transact(Supplier<T> work) {
+        watch.nowIn(StallWatch.Session.UNKNOWN);
+        // With the temporary schema last, no reader's own table can stand in for one of these in a function.
+        script(BEGIN + (schema.isEmpty() ? "" : "SET LOCAL search_path = " + schema + ", pg_temp"));
+        watch.nowIn(new StallWatch.Session(
+                query(row -> row.getInt(1), "SELECT pg_backend_pid()").getFirst(),
+                (schema.isEmpty() ? "" : schema + ".") + "hushcount_export"));
+        T result;
         try {
-            work.run();
+            result = work.get();
         } catch (Failure e) {
             // The cluster failed, and the connection serves the next try. After any other fault it is closed.
             script("ROLLBACK");
             throw e;
         }
         script("COMMIT");
+        return result;
     }
 
     void script(String statements) {
@@ -222,7 +246,7 @@ final class Database implements AutoCloseable {
         attempt(copy::endCopy);
     }
 
-    private static void send(StringBuilder lines, CopyIn copy) {
+    private void send(StringBuilder lines, CopyIn copy) {
         byte[] bytes = lines.toString().getBytes(UTF_8);
         lines.setLength(0);
         attempt(() -> {
@@ -248,20 +272,30 @@ final class Database implements AutoCloseable {
         line.setCharAt(line.length() - 1, '\n');
     }
 
-    private static <T> T attempt(Work<T> work) {
+    private <T> T attempt(Work<T> work) {
+        watch.tick();
         try {
             return work.run();
         } catch (SQLException e) {
-            throw new Trouble(e);
+            throw new Trouble(
+                    watch.hasGivenUp() ? "the connection has fallen silent" : String.valueOf(e.getMessage()), e);
+        } finally {
+            watch.tick();
         }
     }
 
-    /** The server rolls back what is not committed. Unlike a polite close, this cannot wait for a COPY that was left open. */
+    /** The server rolls back what is not committed. Unlike a polite close, this cannot wait for a call or a COPY that is under way. */
+    private void abort() {
+        try {
+            connection.abort(Runnable::run);
+        } catch (SQLException e) {
+            throw new Trouble(String.valueOf(e.getMessage()), e);
+        }
+    }
+
     @Override
     public void close() {
-        attempt(() -> {
-            connection.abort(Runnable::run);
-            return true;
-        });
+        watch.close();
+        abort();
     }
 }

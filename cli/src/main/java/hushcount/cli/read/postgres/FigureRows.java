@@ -2,7 +2,6 @@ package hushcount.cli.read.postgres;
 
 import hushcount.cli.read.Answer;
 import hushcount.formats.Minutes;
-import hushcount.server.read.row.RowLayout;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -28,20 +27,32 @@ record FigureRows(Database database, Layout layout) {
             "part_guess",
             "part_withholds_guess");
 
-    void add(String table, int firstMinute, int lastMinute, Source.Rows rows) {
-        List<String> members = layout.fields().stream()
-                .map(field -> RowLayout.fieldColumn(field).name())
-                .toList();
-        List<String> period = List.of(Minutes.format(firstMinute), Minutes.format(lastMinute));
+    void add(String table, Period period, Source.Rows rows) {
+        List<String> minutes = minutesOf(period);
         database.copy(
                 table,
-                copy -> rows.lines().forEach(row -> {
-                    List<@Nullable Object> cells = new ArrayList<>();
-                    members.forEach(member -> cells.add(row.required(member).asString()));
-                    cells.addAll(period);
-                    addFigure(cells, (ObjectNode) row, rows.listeners());
+                copy -> rows.forEach(row -> {
+                    List<@Nullable Object> cells = new ArrayList<>(layout.keyIn(row.cells()));
+                    cells.addAll(minutes);
+                    addFigure(cells, (ObjectNode) row.cells(), row.listeners());
                     copy.accept(cells);
                 }));
+    }
+
+    /** For keys that were not counted, so that they are not asked for again. */
+    void addUnknown(String table, Period period, List<List<String>> keys) {
+        database.copy(table + layout.sql(" ({{key}}, first_minute, last_minute, quality)"), copy -> {
+            for (List<String> key : keys) {
+                List<@Nullable Object> cells = new ArrayList<>(key);
+                cells.addAll(minutesOf(period));
+                cells.add("unknown");
+                copy.accept(cells);
+            }
+        });
+    }
+
+    private static List<String> minutesOf(Period period) {
+        return List.of(Minutes.format(period.first()), Minutes.format(period.last()));
     }
 
     private static void addFigure(List<@Nullable Object> cells, ObjectNode row, boolean listeners) {

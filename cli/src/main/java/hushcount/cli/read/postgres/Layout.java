@@ -1,17 +1,13 @@
 package hushcount.cli.read.postgres;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import hushcount.cli.api.Failure;
 import hushcount.formats.Json;
 import hushcount.server.catalogue.Catalogue;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
+import hushcount.server.read.row.RowLayout;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
@@ -20,6 +16,7 @@ import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import tools.jackson.databind.JsonNode;
 
 /**
  * The tables for one key. It fills in the names in double braces in their SQL.
@@ -28,7 +25,7 @@ import java.util.stream.Collectors;
  * @param scope that of the exporter's token
  */
 record Layout(List<String> fields, String item, Map<String, List<String>> scope) {
-    /** It rises with any change to the SQL files that older tables would not have. */
+    /** It rises only with a change that {@link Installer} cannot make in place. */
     private static final int VERSION = 2;
 
     private static final Pattern BLANK = Pattern.compile("\\{\\{(\\w+)}}");
@@ -71,15 +68,16 @@ record Layout(List<String> fields, String item, Map<String, List<String>> scope)
 
     private static final String ANSWER = """
             figure,
-            CASE WHEN incomplete AND low < 0 THEN 0 ELSE low END AS low,
+            CASE WHEN incomplete AND delayed THEN NULL WHEN incomplete AND low < 0 THEN 0 ELSE low END AS low,
             CASE WHEN NOT incomplete THEN high END AS high,
-            CASE WHEN figure IS NULL THEN 'unknown' WHEN incomplete THEN 'incomplete' ELSE quality END AS quality""";
+            CASE WHEN figure IS NULL THEN 'unknown' WHEN incomplete AND delayed THEN 'delayed and incomplete'
+                WHEN incomplete THEN 'incomplete' ELSE quality END AS quality""";
 
     private static final String PARTS = """
             ROW(ARRAY[{{key}}], first_minute, last_minute, %s, incomplete, delayed, listeners, unmeasured, count, stddev,
                 part_roundings, part_estimate, part_variance, part_bias_down, part_upper_variance, part_upper_bias, part_early,
                 part_early_variance, part_late, part_untimed, part_weight, part_refused_weight, part_unbounded, part_guess,
-                part_withholds_guess)::hushcount_parts AS parts""";
+                part_withholds_guess, %s, {{event_fields}}, ARRAY[{{bare_others}}]::text[], %s, NULL)::hushcount_parts AS parts""";
 
     private static final String SHOWS_RECORD = """
             ({{is_own}} OR (SELECT hushcount_unbound($1, true)) OR NOT c.embargoed AND (SELECT hushcount_unbound($1, false)))""";
@@ -89,7 +87,7 @@ record Layout(List<String> fields, String item, Map<String, List<String>> scope)
      * cluster has. Such rows are kept from all whom a scope or an embargo binds.
      */
     private static final String FUNCTION_OF_FIGURES = """
-            CREATE FUNCTION hushcount_%1$s(name, timestamptz) RETURNS SETOF %1$s_rows {{as_owner}} AS {{quote}}
+            CREATE OR REPLACE FUNCTION hushcount_%1$s(name, timestamptz) RETURNS SETOF %1$s_rows {{as_owner}} AS {{quote}}
                 SELECT * FROM %1$s_rows r WHERE %2$s AND hushcount_unbound($1, {{needs_see_ahead}}) AND {{in_export_scope}}
                 UNION ALL
                 SELECT * FROM %1$s_rows r WHERE %2$s AND NOT hushcount_unbound($1, {{needs_see_ahead}}) AND {{owns_row}} {{quote}}""";
@@ -102,16 +100,11 @@ record Layout(List<String> fields, String item, Map<String, List<String>> scope)
             WHERE (read_via = 'table') = (NOT {{hides_tracks_from_all}} AND hushcount_planned_unbound({{needs_see_ahead}})
                 AND (SELECT hushcount_unbound(current_user, {{needs_see_ahead}})))""";
 
-    private static final String COLUMNS_OF_PERIOD = """
-            {{key}}, %s, {{answer}},
-            missing_minutes + %s - (extract(epoch FROM last_minute - first_minute) / 60)::integer AS missing_minutes,
-            delayed_as_of, {{listed_parts}}""";
-
     /** The second runs as its caller, so that the incidents are the caller's. */
     private static final String FUNCTIONS_OF_TRACK = """
-            CREATE FUNCTION hushcount_%1$s_of(name, text) RETURNS SETOF %1$s_rows {{as_owner}} AS {{quote}}
+            CREATE OR REPLACE FUNCTION hushcount_%1$s_of(name, text) RETURNS SETOF %1$s_rows {{as_owner}} AS {{quote}}
                 SELECT * FROM %1$s_rows WHERE {{item}} = $2 AND (SELECT hushcount_shows($1, $2)) {{quote}};
-            CREATE FUNCTION %1$s_of(text) RETURNS SETOF %1$s LANGUAGE sql STABLE SET search_path FROM CURRENT AS {{quote}}
+            CREATE OR REPLACE FUNCTION %1$s_of(text) RETURNS SETOF %1$s LANGUAGE sql STABLE SET search_path FROM CURRENT AS {{quote}}
                 SELECT {{columns_of_%1$s}}
                 FROM (SELECT first_minute AS period_start, * FROM hushcount_%1$s_of(current_user, $1)) r, {{marks}} {{quote}}""";
 
@@ -129,30 +122,32 @@ record Layout(List<String> fields, String item, Map<String, List<String>> scope)
         return hasItem() && !hasNames();
     }
 
-    /** Makes the tables, unless they are there. */
-    void install(Database database) {
+    boolean isScopedByCatalogue() {
+        return scope.keySet().stream().anyMatch(Catalogue.DETAILS::contains);
+    }
+
+    /** What a schema stores, to tell whether it is this export's. */
+    String identity() {
         Map<String, SortedSet<String>> sorted = new TreeMap<>();
         scope.forEach((name, values) -> sorted.put(name, new TreeSet<>(values)));
-        String identity = Json.MAPPER.writeValueAsString(
+        return Json.MAPPER.writeValueAsString(
                 new TreeMap<>(Map.of("version", VERSION, "key", fields, "item", item, "scope", sorted)));
-        database.transact(() -> {
-            database.lockForCreation();
-            if (database.text("SELECT to_regclass('hushcount_export')").isEmpty()) {
-                database.script(resource("functions.sql"));
-                database.script(sql(resource("tables.sql")));
-                database.script(sql(resource("views.sql")));
-                if (goesByCatalogue()) {
-                    database.script(sql(resource("labels.sql")));
-                }
-                database.update("INSERT INTO hushcount_export (layout) VALUES (?)", identity);
-            }
-            Optional<String> found = database.text("SELECT layout FROM hushcount_export");
-            if (!found.equals(Optional.of(Text.stored(identity)))) {
-                throw new Failure(
-                        "this schema holds %s, and this export is of %s. Name another schema in the URL, with currentSchema=NAME."
-                                .formatted(found.orElse("no export"), identity));
-            }
-        });
+    }
+
+    /** Of one of the cluster's rows. */
+    List<String> keyIn(JsonNode row) {
+        return fields.stream()
+                .map(field -> row.required(RowLayout.fieldColumn(field).name()).asString())
+                .toList();
+    }
+
+    /** Of a row that starts with the key's columns. */
+    List<String> keyIn(ResultSet row) throws SQLException {
+        List<String> key = new ArrayList<>();
+        for (int field = 1; field <= fields.size(); field++) {
+            key.add(Text.original(row.getString(field)));
+        }
+        return key;
     }
 
     String sql(String template) {
@@ -161,7 +156,7 @@ record Layout(List<String> fields, String item, Map<String, List<String>> scope)
 
     private String filling(String blank) {
         List<String> others = fields.stream().filter(name -> !name.equals(item)).toList();
-        boolean scopedByCatalogue = scope.keySet().stream().anyMatch(Catalogue.DETAILS::contains);
+        boolean scopedByCatalogue = isScopedByCatalogue();
         return switch (blank) {
             case "item" -> Text.identifier(Catalogue.DETAILS.contains(item) ? "key_" + item : nameOf(item));
             case "key" -> list(fields, "", column -> column);
@@ -176,8 +171,17 @@ record Layout(List<String> fields, String item, Map<String, List<String>> scope)
             case "leading" -> Text.identifier(nameOf(hasItem() ? item : fields.getFirst()));
             case "marks" -> sql(MARKS);
             case "answer" -> ANSWER;
-            case "listed_parts" -> sql(PARTS.formatted(false));
-            case "whole_parts" -> sql(PARTS.formatted(true));
+            case "parts_of_latest" -> sql(PARTS.formatted(false, "NULL", false));
+            case "parts_of_label" -> sql(PARTS.formatted(true, "missing_minutes", "{{may_lack_values}}"));
+            case "bare_others" -> list(others, "", column -> column);
+            // With several fields, a row of one region need not have each type. A scope hides the values that only
+            // others have.
+            case "may_lack_values" ->
+                others.size() == 1 && scope.isEmpty()
+                        ? "(SELECT hushcount_lacks_values(current_user))"
+                        : Boolean.toString(!others.isEmpty());
+            case "event_fields" -> eventFields();
+            case "label_views" -> goesByCatalogue() ? ", label_daily" : "";
             case "touches" ->
                 fields.stream()
                         .map(field -> "coalesce(i.%1$s = r.%1$s, true)".formatted(Text.identifier(nameOf(field))))
@@ -203,9 +207,8 @@ record Layout(List<String> fields, String item, Map<String, List<String>> scope)
             case "function_of_latest" -> sql(FUNCTION_OF_FIGURES.formatted("latest", "true"));
             case "function_of_hourly" -> sql(FUNCTION_OF_FIGURES.formatted("hourly", "first_minute = $2"));
             case "function_of_daily" -> sql(FUNCTION_OF_FIGURES.formatted("daily", "first_minute = $2"));
-            case "columns_of_hourly" -> sql(COLUMNS_OF_PERIOD.formatted("period_start AS hour", 59));
-            case "columns_of_daily" ->
-                sql(COLUMNS_OF_PERIOD.formatted("(period_start AT TIME ZONE 'UTC')::date AS day", 1439));
+            case "columns_of_hourly" -> columnsOf(Period.Kind.HOURLY, "period_start AS hour");
+            case "columns_of_daily" -> columnsOf(Period.Kind.DAILY, "(period_start AT TIME ZONE 'UTC')::date AS day");
             case "track_of_hourly" -> sql(FUNCTIONS_OF_TRACK.formatted("hourly"));
             case "track_of_daily" -> sql(FUNCTIONS_OF_TRACK.formatted("daily"));
             case "shown_of_latest" -> sql(SHOWN_FIGURES.formatted("latest"));
@@ -213,6 +216,25 @@ record Layout(List<String> fields, String item, Map<String, List<String>> scope)
             case "shown_of_daily" -> sql(SHOWN_FIGURES.formatted("daily"));
             default -> throw new IllegalArgumentException(blank);
         };
+    }
+
+    private String columnsOf(Period.Kind kind, String time) {
+        // The cluster counts those before a period's last minute, and an abandoned day also lacks those after it.
+        String missing = "missing_minutes + %d - (extract(epoch FROM last_minute - first_minute) / 60)::integer"
+                .formatted(kind.minutes - 1);
+        return sql("{{key}}, %s, {{answer}}, %s AS missing_minutes, delayed_as_of, %s"
+                .formatted(time, missing, PARTS.formatted(false, missing, false)));
+    }
+
+    /** The part of a row's key that the events themselves carried. The rest came from the catalogue. */
+    private String eventFields() {
+        List<String> plain = fields.stream()
+                .filter(field -> field.equals(item) || !Catalogue.DETAILS.contains(field))
+                .toList();
+        return hasNames()
+                ? sql("CASE WHEN (SELECT names_from_events FROM hushcount_export) THEN ARRAY[{{key}}] ELSE ARRAY[")
+                        + list(plain, "", column -> column) + "]::text[] END"
+                : sql("ARRAY[{{key}}]");
     }
 
     private String inCatalogue(String condition) {
@@ -230,13 +252,5 @@ record Layout(List<String> fields, String item, Map<String, List<String>> scope)
     private static String nameOf(String field) {
         String bare = field.replaceFirst("^(key_)+", "");
         return OWN_COLUMNS.contains(bare) || bare.startsWith("part_") ? "key_" + field : field;
-    }
-
-    private static String resource(String name) {
-        try (InputStream file = Objects.requireNonNull(Layout.class.getResourceAsStream(name))) {
-            return new String(file.readAllBytes(), UTF_8);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
     }
 }

@@ -4,22 +4,14 @@ import hushcount.cli.api.Api;
 import hushcount.cli.api.Deadline;
 import hushcount.cli.api.Failure;
 import hushcount.cli.api.StandardOutput;
-import hushcount.cli.read.ReleaseWalk;
 import hushcount.formats.Minutes;
-import hushcount.privacy.WatchList;
+import hushcount.server.admin.Refusal;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.function.Supplier;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.JsonNode;
 
 /**
  * Runs {@code export --to jdbc:postgresql://…}. The database holds all of its state, so after any fault it starts as a new run would.
@@ -28,39 +20,101 @@ import tools.jackson.databind.JsonNode;
  * @param labels those whose unlisted tracks are wanted too
  */
 public record PostgresExport(Api api, String url, @Nullable String key, List<String> labels, boolean follow) {
+    private static final Duration POLL_PAUSE = Duration.ofMillis(500);
     private static final Duration OUTAGE_PAUSE = Duration.ofSeconds(2);
-
-    /** Hands the sink the minutes from the first on, as the command's options ask. */
-    public interface Walk {
-        void run(Instant first, ReleaseWalk.Sink sink) throws IOException;
-    }
+    private static final Duration BETWEEN_REFRESHES = Duration.ofSeconds(5);
 
     public static boolean isUrl(String text) {
         return text.startsWith("jdbc:") || text.contains("://");
     }
 
-    /** It starts at the cursor, unless the day of {@code from} is later. */
-    public void run(@Nullable Instant from, Supplier<Instant> firstOfNewTables, Walk walk) throws IOException {
-        // A wrong address fails at once, and only a database that has answered is waited for.
-        for (boolean hasAnswered = false; ; Deadline.sleep(OUTAGE_PAUSE)) {
-            try (Database database = new Database(url)) {
-                hasAnswered = true;
-                Tables tables = open(database);
-                Optional<Instant> next = tables.cursor()
-                        .map(last -> Instant.ofEpochMilli(Minutes.startMillis(last + 1)))
-                        .filter(minute -> from == null || !minute.isBefore(from.truncatedTo(ChronoUnit.DAYS)));
-                next.ifPresent(minute -> System.err.println("Going on from " + minute + ", after the tables' cursor."));
-                walk.run(
-                        next.orElseGet(() -> firstOfNewTables.get().truncatedTo(ChronoUnit.DAYS)),
-                        new TableSink(tables, StandardOutput::println));
-                tables.tidyAll();
+    public void run(@Nullable Instant from) throws IOException {
+        Integer fromDay = from == null ? null : Minutes.day(Minutes.of(from.toEpochMilli()));
+        Address address = Address.of(url);
+        for (; ; Deadline.sleep(OUTAGE_PAUSE)) {
+            try (Database database = new Database(address)) {
+                database.prepare();
+                Layout layout = new LayoutChoice(api, key).layoutFor(database);
+                if (!labels.isEmpty() && !layout.goesByCatalogue()) {
+                    throw new Failure(
+                            "--label needs a key that has " + layout.item() + " and none of the catalogue's columns");
+                }
+                Tables tables = new Tables(database, layout, new ClusterSource(api, layout.fields()), labels, fromDay);
+                tables.cursor()
+                        .ifPresent(last -> System.err.println(
+                                "Going on from " + Minutes.format(last + 1) + ", after the tables' cursor."));
+                if (follow) {
+                    follow(tables);
+                } else {
+                    copyAll(tables);
+                }
                 return;
             } catch (Database.Trouble e) {
-                awaitEndOf(e, hasAnswered && e.mayPass());
-            } catch (Failure e) {
                 awaitEndOf(e, e.mayPass());
+            } catch (Failure e) {
+                awaitEndOf(e, mayPass(e));
             }
         }
+    }
+
+    private static void copyAll(Tables tables) throws IOException {
+        tables.refreshCatalogue();
+        boolean more = true;
+        while (more) {
+            more = advance(tables);
+        }
+        more = true;
+        while (more) {
+            more = tables.tidy();
+        }
+        Optional<String> gap = tables.requireKeyAndFindGap();
+        if (gap.isPresent()) {
+            throw new Failure(gap.get());
+        }
+    }
+
+    /** Releases come first, and the rest is done between them. The catalogue is renewed whatever else fails. */
+    private void follow(Tables tables) throws IOException {
+        Deadline refresh = Deadline.after(Duration.ZERO);
+        String lastSeen = "";
+        boolean mayHaveWork = true;
+        while (true) {
+            try {
+                if (refresh.passed()) {
+                    mayHaveWork = true;
+                    tables.refreshCatalogue();
+                    refresh = Deadline.after(BETWEEN_REFRESHES);
+                }
+                // Only a cheap sign that there is news. Whatever it answers, the next refresh looks at the days.
+                String latest = api.get("/v1/releases/latest").body();
+                mayHaveWork |= !latest.equals(lastSeen);
+                lastSeen = latest;
+                if (!mayHaveWork) {
+                    Deadline.sleep(POLL_PAUSE);
+                } else if (!advance(tables) && !tables.tidy()) {
+                    tables.requireKeyAndFindGap().ifPresent(tables::sayOnce);
+                    mayHaveWork = false;
+                }
+            } catch (Failure e) {
+                awaitEndOf(e, mayPass(e));
+                Deadline.sleep(OUTAGE_PAUSE);
+            }
+        }
+    }
+
+    private static boolean advance(Tables tables) throws IOException {
+        Optional<Integer> committed = tables.advance();
+        if (committed.isPresent()) {
+            StandardOutput.println(Minutes.format(committed.get()));
+        }
+        return committed.isPresent();
+    }
+
+    /** A day or a track may go between the cluster's account and the read. The next step gets a new account. */
+    private static boolean mayPass(Failure failure) {
+        return failure.mayPass()
+                || failure.isRefusalFor(
+                        Refusal.Type.PAST_RETENTION, Refusal.Type.NO_RELEASE, Refusal.Type.OUTSIDE_SCOPE);
     }
 
     private void awaitEndOf(RuntimeException fault, boolean mayPass) {
@@ -68,41 +122,5 @@ public record PostgresExport(Api api, String url, @Nullable String key, List<Str
             throw fault;
         }
         System.err.println("Will try again: " + fault.getMessage());
-    }
-
-    private Tables open(Database database) {
-        JsonNode day = api.read("/v1/privacy").require();
-        List<List<String>> keys = Stream.concat(
-                        Stream.of(day), day.required("rollups").valueStream())
-                .map(one -> namesIn(one.required("key")))
-                .filter(fields -> !fields.contains(WatchList.FIELD))
-                .toList();
-        List<String> fields = key == null ? keys.getFirst() : chosenAmong(keys, key);
-        JsonNode catalogue = api.read("/v1/catalogue").require();
-        Map<String, List<String>> scope = catalogue
-                .path("where")
-                .propertyStream()
-                .collect(Collectors.toMap(Map.Entry::getKey, condition -> namesIn(condition.getValue())));
-        String item = catalogue.hasNonNull("field")
-                ? catalogue.required("field").asString()
-                : keys.getFirst().getFirst();
-        Layout layout = new Layout(fields, item, scope);
-        if (!labels.isEmpty() && !layout.goesByCatalogue()) {
-            throw new Failure("--label needs a key that has " + item + " and none of the catalogue's columns");
-        }
-        return new Tables(database, layout, new ClusterSource(api, fields), labels);
-    }
-
-    private static List<String> chosenAmong(List<List<String>> keys, String key) {
-        Set<String> wanted = Set.copyOf(List.of(key.split(",", -1)));
-        return keys.stream()
-                .filter(fields -> Set.copyOf(fields).equals(wanted))
-                .findFirst()
-                .orElseThrow(() -> new Failure("--key must be one of today's keys, other than the watch list: "
-                        + keys.stream().map(fields -> String.join(",", fields)).collect(Collectors.joining(" or "))));
-    }
-
-    private static List<String> namesIn(JsonNode array) {
-        return array.valueStream().map(JsonNode::asString).toList();
     }
 }

@@ -1,6 +1,6 @@
 package hushcount.cli.read.postgres;
 
-import hushcount.formats.Minutes;
+import hushcount.server.read.release.PublishedDays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -9,36 +9,26 @@ import tools.jackson.databind.JsonNode;
 
 /** What the cluster has published of one key or rollup. Rows are as the HTTP interface gives them, with their error parts. */
 interface Source {
-    /**
-     * Some minutes of one UTC day, the last of which is published.
-     *
-     * @param running whether it is read as the day's running total, which is never marked as delayed
-     */
-    record Period(int first, int last, boolean running) {
-        static Period dayUpTo(int last) {
-            return new Period(Minutes.firstOf(Minutes.day(last)), last, true);
-        }
-    }
-
-    /** Rows that are fetched as they are read. */
+    /** Lines that are fetched as they are read. */
     interface Lines {
         void forEach(Consumer<JsonNode> reader);
     }
 
-    /** Their counts are of listeners, or else of events. */
-    record Rows(boolean listeners, Lines lines) {}
+    /** The same for figures. */
+    interface Rows {
+        void forEach(Consumer<Row> reader);
+    }
 
-    int latest();
+    /** Its counts are of listeners, or else of events. */
+    record Row(JsonNode cells, boolean listeners) {}
 
-    /**
-     * Empty if the key has no values for the period, as between a daily rollup's releases.
-     *
-     * @param mayBeGone whether the same goes for a day that the cluster has lost or deleted
-     */
-    Optional<Rows> listed(Period period, boolean mayBeGone);
+    PublishedDays days(int firstDay);
 
-    /** These keys' rows for a whole day, listed or not. Empty if the cluster cannot give them. */
-    Optional<Rows> lookUp(List<List<String>> keys, int firstMinute, int lastMinute);
+    /** The key must have a value in the period's last minute. */
+    Rows listed(Period period);
+
+    /** These keys' rows for a day, listed or not. Empty if the rollup's filter leaves one of them out on that day. */
+    Optional<Rows> lookUp(List<List<String>> keys, Period day);
 
     /** A line that describes the catalogue, and then its records or those that were added after this version. */
     Lines catalogue(@Nullable String version);

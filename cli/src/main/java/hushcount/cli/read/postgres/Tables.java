@@ -1,199 +1,256 @@
 package hushcount.cli.read.postgres;
 
+import hushcount.cli.api.Failure;
 import hushcount.formats.Minutes;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.BooleanSupplier;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Moves the tables from one whole state to the next. Each step is one transaction, which locks the cursor and then reads from the
- * database what is left to do. So a step that is repeated, or that another exporter has taken, changes nothing.
+ * Moves the tables from one whole state to the next. Each step is one transaction. It locks the cursor, asks the cluster for its days,
+ * and compares them with what the database holds. Nothing is remembered between steps, so it does not matter who took the last one, or
+ * whether a failover has undone it.
+ *
+ * <p>A day that the cluster can give becomes equal to the cluster's. One that it has deleted or lost stays as it is.
  */
 final class Tables {
-    static final int HOUR = 60;
-
-    private enum Kind {
-        HOURLY("hourly_rows", HOUR),
-        DAILY("daily_rows", Minutes.PER_DAY);
-
-        final String table;
-        final int minutes;
-
-        Kind(String table, int minutes) {
-            this.table = table;
-            this.minutes = minutes;
-        }
-    }
-
-    private record Copied(Kind kind, int first, int last) {}
-
     private final Database database;
-    private final Source source;
-    private final FigureRows figures;
-    private final CatalogueCopy catalogue;
     private final Layout layout;
+    private final Source source;
+    private final Periods periods;
     private final Optional<LabelDays> labelDays;
+    private final List<String> labels;
+    private final @Nullable Integer fromDay;
+    private final Set<String> said = new HashSet<>();
 
-    Tables(Database database, Layout layout, Source source, List<String> labels) {
+    /** @param fromDay as {@code --from} names it. It can make the tables begin earlier, and accepts the lack of expired days before it. */
+    Tables(Database database, Layout layout, Source source, List<String> labels, @Nullable Integer fromDay) {
         this.database = database;
         this.layout = layout;
         this.source = source;
-        figures = new FigureRows(database, layout);
-        catalogue = new CatalogueCopy(database, layout, source);
+        this.labels = labels;
+        this.fromDay = fromDay;
         labelDays = Optional.of(new LabelDays(database, layout, source)).filter(_ -> layout.goesByCatalogue());
-        database.prepare();
-        layout.install(database);
-        step(() -> {
-            labelDays.ifPresent(days -> days.name(labels));
-            return true;
-        });
+        periods = new Periods(database, layout, source, labelDays);
+        new Installer(database, layout).install(periods::markStale);
     }
 
-    /** The last minute that has been dealt with. */
+    /** The newest release that has been dealt with. */
     Optional<Integer> cursor() {
-        return database.minute("SELECT last_minute FROM hushcount_export");
+        return database.transact(() -> stored("last_minute"));
     }
 
-    /**
-     * Moves the cursor to a minute. The caller must stop at the end of every hour, but may pass over other minutes, whose rows would
-     * only be replaced. Returns false if the cursor was there already.
-     *
-     * @param published the last published minute up to it, if the caller has seen one since its last step
-     */
-    boolean advance(int minute, @Nullable Integer published) {
-        return step(() -> {
-            if (cursor().filter(cursor -> cursor >= minute).isPresent()) {
-                return false;
-            }
-            copyCatalogue();
-            Optional<Integer> before = database.minute("SELECT last_release FROM hushcount_export");
-            Optional<Integer> ofThisDay = Optional.ofNullable(published)
-                    .or(() -> before)
-                    .filter(last -> Minutes.day(last) == Minutes.day(minute));
-            ofThisDay.ifPresent(release -> {
-                // After an unpublished minute its day has no more releases.
-                boolean cutShort = release < minute;
-                if (before.filter(old -> old >= release).isEmpty()) {
-                    replaceLatest(release, cutShort);
-                }
-                for (Kind kind : Kind.values()) {
-                    if (cutShort || (release + 1) % kind.minutes == 0) {
-                        close(kind, release, cutShort);
-                    }
-                }
-            });
-            database.update("UPDATE hushcount_export SET last_minute = ?", minute);
-            return true;
-        });
+    private Optional<Integer> stored(String column) {
+        return database.minute("SELECT " + column + " FROM hushcount_export");
     }
 
-    private void replaceLatest(int release, boolean mayBeGone) {
-        Source.Period today = Source.Period.dayUpTo(release);
-        source.listed(today, mayBeGone).ifPresent(rows -> {
-            database.update("DELETE FROM latest_rows");
-            figures.add("latest_rows", today.first(), release, rows);
-        });
-        database.update("UPDATE hushcount_export SET last_release = ?", release);
-    }
-
-    private void close(Kind kind, int release, boolean cutShort) {
-        int first = release - release % kind.minutes;
-        String find = "SELECT last_minute FROM hushcount_periods WHERE kind = ? AND first_minute = ?";
-        if (database.minute(find, kind, first).isPresent()) {
-            return;
-        }
-        int latest = source.latest();
-        int last = release;
-        int endOfEarlierHour = release - release % HOUR - 1;
-        // An hourly rollup's last release on an abandoned day is earlier than the cluster's.
-        if (!replace(new Copied(kind, first, last), cutShort) && cutShort && endOfEarlierHour > first) {
-            last = replace(new Copied(kind, first, endOfEarlierHour), true) ? endOfEarlierHour : last;
-        }
-        database.update("INSERT INTO hushcount_periods VALUES (?, ?, ?, ?)", kind, first, last, latest);
-        if (kind == Kind.DAILY && labelDays.isPresent()) {
-            labelDays.get().addDayEndingAt(last);
-        }
-    }
-
-    /** Returns false, and leaves the rows alone, if the cluster has none for the period. */
-    private boolean replace(Copied period, boolean mayBeGone) {
-        Optional<Source.Rows> rows = source.listed(new Source.Period(period.first, period.last, false), mayBeGone);
-        rows.ifPresent(found -> {
-            database.update("DELETE FROM " + period.kind.table + " WHERE first_minute = ?", period.first);
-            figures.add(period.kind.table, period.first, period.last, found);
-        });
-        return rows.isPresent();
-    }
-
-    /** For changes that come while no release does. */
-    void refreshCatalogue() {
-        step(() -> {
-            copyCatalogue();
-            return true;
-        });
-    }
-
-    private void copyCatalogue() {
-        if (catalogue.refresh()) {
-            labelDays.ifPresent(LabelDays::reopen);
-        }
-    }
-
-    /** Does a little of the work that can wait. Returns false if there was none. */
-    boolean tidy() {
-        return step(() -> labelDays.map(LabelDays::fillSome).orElse(false) || renewDelayMarks());
-    }
-
-    void tidyAll() {
-        boolean more = true;
-        while (more) {
-            more = tidy();
-        }
-    }
-
-    /**
-     * A period is marked as delayed only once its held events arrive, which may take a day. So it is copied again after an hour, and
-     * whenever its age has doubled, until a copy was made a day after its end.
-     */
-    private boolean renewDelayMarks() {
-        List<Copied> due = database.query(
-                row -> new Copied(
-                        Kind.valueOf(row.getString(1)),
-                        Database.minuteIn(row, 2).orElseThrow(),
-                        Database.minuteIn(row, 3).orElseThrow()),
-                """
-                SELECT kind, first_minute, p.last_minute FROM hushcount_periods p, hushcount_export e
-                WHERE copied_at - p.last_minute <= interval '24 hours'
-                    AND e.last_minute - copied_at >= greatest(interval '1 hour', copied_at - p.last_minute)
-                ORDER BY first_minute DESC LIMIT 1""");
-        for (Copied period : due) {
-            int latest = source.latest();
-            Optional<String> marksBefore = delayedValuesIn(period);
-            if (replace(period, true) && !delayedValuesIn(period).equals(marksBefore)) {
-                labelDays.ifPresent(days -> days.forget(period.first));
-            }
-            database.update("""
-                    UPDATE hushcount_periods SET copied_at = greatest(?, (SELECT last_minute FROM hushcount_export))
-                    WHERE kind = ? AND first_minute = ?""", latest, period.kind, period.first);
-        }
-        return !due.isEmpty();
-    }
-
-    /** The regions, say, in which a day is marked. Labels have no rows of hours. */
-    private Optional<String> delayedValuesIn(Copied period) {
-        return period.kind == Kind.HOURLY ? Optional.empty() : database.text(layout.sql("""
-                        SELECT array_agg(DISTINCT ROW(true{{others}})::text) FROM daily_rows
-                        WHERE first_minute = ? AND delayed"""), period.first);
-    }
-
-    private boolean step(BooleanSupplier work) {
-        AtomicBoolean result = new AtomicBoolean();
-        database.transact(() -> {
+    private <T> T step(Function<ClusterDays, T> work) {
+        return database.transact(() -> {
             database.script("SELECT FROM hushcount_export FOR UPDATE");
-            result.set(work.getAsBoolean());
+            Optional<Integer> known = stored("first_minute").map(Minutes::day);
+            Optional<Integer> firstDay =
+                    Stream.concat(known.stream(), Stream.ofNullable(fromDay)).min(Integer::compare);
+            ClusterDays days = ClusterDays.of(source.days(firstDay.orElse(0)), layout.fields());
+            new SameCluster(database, layout, source).require(days, periods);
+            firstDay.or(() -> days.newest().map(ClusterDays.Day::number))
+                    .filter(day -> !known.equals(Optional.of(day)))
+                    .ifPresent(day -> {
+                        database.update("UPDATE hushcount_export SET first_minute = ?", Minutes.firstOf(day));
+                        days.byNumber().headMap(day).clear();
+                    });
+            return work.apply(days);
         });
-        return result.get();
+    }
+
+    /**
+     * Moves the cursor to the end of the next hour, or to the newest release if that comes first. The minutes between would only be
+     * replaced. Returns the new cursor, or nothing if there was no release to move to.
+     */
+    Optional<Integer> advance() {
+        return step(days -> stored("last_minute")
+                .or(() -> stored("first_minute").map(first -> first - 1))
+                .flatMap(cursor -> advanceFrom(cursor, days)));
+    }
+
+    private Optional<Integer> advanceFrom(int cursor, ClusterDays days) {
+        if (days.hasExpired(Minutes.day(cursor + 1)) && (fromDay == null || days.hasExpired(fromDay))) {
+            throw new Failure("the tables need %s, and the days through %s are past the retention. Give a later --from."
+                    .formatted(Minutes.format(cursor + 1), days.account().expiredThrough()));
+        }
+        Optional<ClusterDays.Day> next = days.goingOnAfter(cursor)
+                .filter(day -> days.hasKeyFrom(day) || stored("last_release").isEmpty());
+        return next.map(day -> {
+            int first = Math.max(cursor + 1, day.first());
+            int target = day.releaseUpTo(day.last()).isEmpty()
+                    ? day.last()
+                    : Math.min(day.last(), first - first % Period.HOUR + Period.HOUR - 1);
+            copyCatalogue(days);
+            if (day.key() == null || day.outline().givenUp()) {
+                sayOnce("%s gets no more rows: %s."
+                        .formatted(
+                                Minutes.formatDay(day.number()),
+                                day.key() == null ? "it lacks the key " + keyName() : "a part of it was given up"));
+            } else {
+                day.releaseUpTo(target)
+                        .filter(release -> release > cursor)
+                        .ifPresent(release -> replaceLatest(Period.Kind.LATEST.endingAt(release)));
+                database.update("UPDATE hushcount_export SET last_release = ?", target);
+            }
+            // An abandoned day is known to have ended only after its last release, which the cursor may have reached by
+            // then.
+            Stream.concat(days.holding(cursor).stream(), Stream.of(day))
+                    .distinct()
+                    .forEach(reached -> periods.complete(reached, target, newestIn(days, target)));
+            labelDays.ifPresent(all -> all.addDaysBefore(day.number()));
+            database.update("UPDATE hushcount_export SET last_minute = ?", target);
+            return target;
+        });
+    }
+
+    private static int newestIn(ClusterDays days, int cursor) {
+        return Math.max(cursor, days.newest().map(ClusterDays.Day::last).orElse(cursor));
+    }
+
+    private void replaceLatest(Period total) {
+        database.update("DELETE FROM latest_rows");
+        new FigureRows(database, layout).add("latest_rows", total, source.listed(total));
+        database.update("UPDATE hushcount_export SET latest_is_stale = false");
+    }
+
+    /** For the changes that come while no release does, or while one cannot be copied. */
+    void refreshCatalogue() {
+        step(days -> {
+            copyCatalogue(days);
+            return true;
+        });
+    }
+
+    private void copyCatalogue(ClusterDays days) {
+        new IncidentCopy(database, layout, source).refresh(daysHeldOnlyHere(days));
+        if (new CatalogueCopy(database, layout, source).refresh()) {
+            labelDays.ifPresent(LabelDays::reopen);
+            // The cluster shows a token the rows that the present catalogue allows, on earlier days too.
+            if (layout.isScopedByCatalogue()
+                    || (layout.hasNames() && !days.account().seesAhead())) {
+                periods.markStale();
+            }
+        }
+        labelDays.ifPresent(all -> all.name(labels));
+        days.byNumber().values().stream()
+                .flatMap(day -> Stream.ofNullable(day.key()))
+                .map(key -> !key.fromCatalogue())
+                .reduce(Boolean::logicalAnd)
+                .ifPresent(fromEvents -> database.update(
+                        "UPDATE hushcount_export SET names_from_events = ?::boolean AND names_from_events IS NOT FALSE",
+                        fromEvents));
+        // A dump holds a dropped role as its number, which another role may have on the next server.
+        database.update("DELETE FROM readers WHERE reader::oid NOT IN (SELECT oid FROM pg_roles)");
+    }
+
+    private Set<Integer> daysHeldOnlyHere(ClusterDays days) {
+        Stream<Integer> ends = Stream.concat(
+                periods.copies().values().stream()
+                        .flatMap(List::stream)
+                        .map(copy -> copy.period().last()),
+                stored("last_release").stream());
+        return ends.filter(end -> days.holding(end)
+                        .filter(day -> end <= day.last() && !day.outline().givenUp())
+                        .isEmpty())
+                .map(Minutes::day)
+                .collect(Collectors.toSet());
+    }
+
+    /** Does a little of the work behind the cursor, the newest day's first. Returns false if there was none. */
+    boolean tidy() {
+        return step(days -> stored("last_minute")
+                .map(cursor -> mendLatest(days) || mendSomeDay(days, cursor))
+                .orElse(false));
+    }
+
+    private boolean mendLatest(ClusterDays days) {
+        Optional<Integer> release = stored("last_release");
+        Optional<Integer> cutBackTo = release.flatMap(held -> days.holding(held)
+                .filter(day -> day.isSettled() && day.last() < held)
+                .map(ClusterDays.Day::last));
+        boolean isStale = database.text("SELECT 1 FROM hushcount_export WHERE latest_is_stale")
+                .isPresent();
+        Optional<Period> total = release.filter(held -> cutBackTo.isPresent()
+                        || (isStale
+                                && days.holding(held)
+                                        .filter(day -> held <= day.last())
+                                        .isPresent()))
+                .flatMap(days::totalUpTo);
+        total.ifPresent(this::replaceLatest);
+        cutBackTo.ifPresent(last -> database.update("UPDATE hushcount_export SET last_release = ?", last));
+        return total.isPresent();
+    }
+
+    private boolean mendSomeDay(ClusterDays days, int cursor) {
+        Map<Integer, List<Periods.Copy>> copies = periods.copies();
+        Set<Integer> unfilled = labelDays.map(LabelDays::unfilled).orElse(Set.of());
+        for (ClusterDays.Day day : days.byNumber().reversed().values()) {
+            if (periods.mend(day, copies.getOrDefault(day.number(), List.of()), cursor, newestIn(days, cursor))) {
+                labelDays.ifPresent(all -> all.addDaysBefore(Minutes.day(cursor)));
+                return true;
+            }
+            if (unfilled.contains(day.number()) && labelDays.orElseThrow().fillSome(day, cursor)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /**
+     * For when nothing is left to do. It fails if the cluster no longer has the tables' key, and else returns why the tables are not
+     * whole yet, if they are not.
+     */
+    Optional<String> requireKeyAndFindGap() {
+        record Findings(Optional<ClusterDays.Day> withoutKey, Optional<String> gap) {}
+        Findings found = step(days -> {
+            Optional<ClusterDays.Day> withoutKey = days.newest()
+                    .filter(day -> day.key() == null && stored("last_release").isPresent());
+            // Or the last totals of the old key would pass for today's.
+            withoutKey.ifPresent(_ -> database.update("DELETE FROM latest_rows"));
+            return new Findings(withoutKey, gapIn(days));
+        });
+        found.withoutKey.ifPresent(day -> {
+            String keys = day.outline().keys().stream()
+                    .map(key -> String.join(",", key.fields()))
+                    .collect(Collectors.joining(" and "));
+            throw new Failure(("%s has no key %s, but %s. These tables keep the earlier days."
+                            + " For the later ones, name another schema in the URL, with currentSchema=NAME.")
+                    .formatted(Minutes.formatDay(day.number()), keyName(), keys));
+        });
+        return found.gap;
+    }
+
+    private Optional<String> gapIn(ClusterDays days) {
+        Optional<Integer> first = stored("first_minute");
+        if (first.isEmpty()) {
+            return Optional.of("Nothing is published yet.");
+        }
+        return days.inDoubt()
+                .filter(day -> day >= Minutes.day(first.get()))
+                .filter(day -> periods.copies().getOrDefault(day, List.of()).stream()
+                        .noneMatch(copy -> copy.period().kind() == Period.Kind.DAILY))
+                .map(day ->
+                        "The tables lack %s, and perhaps earlier days: the cluster cannot yet tell what it has published of them. See 'hushcount status'."
+                                .formatted(Minutes.formatDay(day)));
+    }
+
+    private String keyName() {
+        return String.join(",", layout.fields());
+    }
+
+    void sayOnce(String note) {
+        if (said.add(note)) {
+            System.err.println(note);
+        }
     }
 }

@@ -1,18 +1,32 @@
 -- Sums and ratios with the intervals that `hushcount get` gives. They repeat Estimate, Interval, Answer and Ratio, and SumsTest
 -- holds them to those.
 
--- The terms of one key's figure in one period that add up over keys and days. `whole` is false in the views that lack unlisted keys.
-CREATE TYPE hushcount_parts AS (
-    key text[], first_minute timestamptz, last_minute timestamptz, whole boolean, incomplete boolean, delayed boolean,
-    listeners boolean, unmeasured boolean, count bigint, stddev float8, roundings integer, estimate bigint, variance float8,
-    bias_down float8, upper_variance float8, upper_bias float8, early float8, early_variance float8, late float8, untimed float8,
-    weight float8, refused_weight float8, unbounded boolean, guess boolean, withholds_guess boolean);
+-- A sum sees its rows, and not the condition that chose them. Of WHERE region IN ('SE', 'NO') it may get only Sweden's. This chooses
+-- the rows itself, and tells the sum what it is meant to cover.
+CREATE OR REPLACE FUNCTION hushcount_in(parts hushcount_parts, VARIADIC named text[]) RETURNS hushcount_parts
+LANGUAGE plpgsql IMMUTABLE PARALLEL SAFE AS $$
+BEGIN
+    parts.named_values := named;
+    RETURN CASE WHEN parts.other_values <@ named OR parts.other_values = named THEN parts END;
+END $$;
 
--- `estimated` is true if the figure estimates all events, with both ends of its interval. `days` counts the UTC days of its rows.
-CREATE TYPE hushcount_figure AS (figure bigint, low bigint, high bigint, quality text, estimated boolean, days integer);
+-- Whether a sum has rows of every value, such as a region, that it is meant to cover.
+CREATE OR REPLACE FUNCTION hushcount_covers(all_parts hushcount_parts[]) RETURNS boolean
+LANGUAGE sql IMMUTABLE PARALLEL SAFE AS $$
+    WITH kinds AS (SELECT DISTINCT other_values, may_lack_values, named_values FROM unnest(all_parts) WHERE first_minute IS NOT NULL),
+        found AS (SELECT DISTINCT field, value FROM kinds, unnest(other_values) WITH ORDINALITY v (value, field))
+    SELECT CASE WHEN count(named_values) = 0
+        -- With several values, the condition may have let through others that have no rows.
+        THEN count(*) = 1 AND NOT bool_or(may_lack_values)
+        -- Each named value is there, and with several fields each of their combinations.
+        ELSE count(named_values) = count(*) AND count(DISTINCT named_values) = 1
+            AND bool_and(named_values <@ ARRAY(SELECT value FROM found))
+            AND count(*) = (SELECT round(exp(sum(ln(choices)))) FROM (SELECT count(*) AS choices FROM found GROUP BY field) f)
+        END IS TRUE
+    FROM kinds $$;
 
-CREATE FUNCTION hushcount_add_up(all_parts hushcount_parts[]) RETURNS hushcount_figure
-LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
+CREATE OR REPLACE FUNCTION hushcount_add_up(all_parts hushcount_parts[]) RETURNS hushcount_figure
+LANGUAGE plpgsql STABLE PARALLEL SAFE SET search_path FROM CURRENT AS $$
 DECLARE
     z CONSTANT float8 := 1.959963984540054;
     t record;
@@ -27,11 +41,13 @@ DECLARE
     saturated boolean;
     estimated boolean := false;
     open_ended boolean;
+    missing integer;
 BEGIN
     SELECT count(*) AS rows, count(p.count) AS counts, count(p.estimate) AS estimates,
            count(DISTINCT floor(extract(epoch FROM p.first_minute) / 86400)) AS days,
            count(DISTINCT (p.first_minute, p.last_minute)) FILTER (WHERE p.count IS NOT NULL) AS periods,
            count(DISTINCT floor(extract(epoch FROM p.first_minute) / 86400)) FILTER (WHERE p.count IS NOT NULL) AS counted_days,
+           count(DISTINCT (p.first_minute, p.key)) > count(DISTINCT (p.first_minute, p.event_values)) AS may_share_events,
            bool_and(p.whole) AS whole, bool_or(p.incomplete) AS incomplete, bool_or(p.delayed) AS delayed,
            bool_and(p.listeners) AS listeners, bool_or(p.listeners) AS some_listeners, bool_or(p.unmeasured) AS unmeasured,
            sum(p.count) AS count, sum(p.stddev * p.stddev) AS count_variance, sum(p.roundings) AS roundings,
@@ -41,15 +57,22 @@ BEGIN
            coalesce(sum(p.refused_weight) / nullif(sum(p.weight), 0), 0) AS refused_share,
            bool_or(p.unbounded) AS unbounded, bool_or(p.guess) AS guess, bool_or(p.withholds_guess) AS withholds_guess
     INTO t
-    -- A join repeats a track for each of its artists, but its events count once.
-    FROM (SELECT DISTINCT * FROM unnest(all_parts) WHERE first_minute IS NOT NULL) p;
+    -- A join repeats a track for each of its artists, and two views may have the same day. Its events count once, by the row that knows most.
+    FROM (SELECT DISTINCT ON (key, first_minute, last_minute) * FROM unnest(all_parts) WHERE first_minute IS NOT NULL
+          ORDER BY key, first_minute, last_minute, count IS NULL, NOT whole, missing_minutes IS NULL, delayed IS NOT TRUE) p;
+    SELECT sum(minutes) INTO missing
+    FROM (SELECT max(p.missing_minutes) AS minutes FROM unnest(all_parts) p GROUP BY p.first_minute) periods;
 
     IF t.periods > t.counted_days THEN
         RAISE EXCEPTION 'periods of one UTC day share noise, so they cannot be added up'
             USING HINT = 'Group by hour, or read daily or latest.';
     END IF;
+    IF t.may_share_events THEN
+        RAISE EXCEPTION 'artists, albums and labels may share tracks, so they cannot be added up'
+            USING HINT = 'Group by them, or export a key that has the track and no names.';
+    END IF;
     IF t.counts = 0 THEN
-        RETURN ROW(NULL::bigint, NULL::bigint, NULL::bigint, 'unknown'::text, false, t.days::integer);
+        RETURN ROW(NULL::bigint, NULL::bigint, NULL::bigint, 'unknown'::text, false, t.days::integer, missing);
     END IF;
 
     reach := ceil(z * sqrt(t.count_variance
@@ -83,12 +106,13 @@ BEGIN
         END IF;
     END IF;
 
-    open_ended := t.incomplete OR saturated OR NOT t.whole OR t.counts < t.rows;
+    open_ended := t.incomplete OR saturated OR NOT t.whole OR t.counts < t.rows OR NOT hushcount_covers(all_parts);
     RETURN ROW(
         figure,
-        CASE WHEN open_ended THEN greatest(0, low) ELSE low END,
+        CASE WHEN t.incomplete AND t.delayed THEN NULL WHEN open_ended THEN greatest(0, low) ELSE low END,
         CASE WHEN NOT open_ended THEN high END,
         CASE
+            WHEN t.incomplete AND t.delayed THEN 'delayed and incomplete'
             WHEN t.incomplete THEN 'incomplete'
             WHEN t.delayed THEN 'delayed'
             WHEN low <= 0 THEN 'noise'
@@ -97,27 +121,29 @@ BEGIN
             WHEN greatest(high - figure, figure - low)::float8 / figure <= 0.3 THEN 'fair'
             ELSE 'rough'
         END,
-        estimated AND NOT open_ended,
-        t.days::integer);
+        estimated AND NOT open_ended AND coalesce(missing, 0) = 0,
+        t.days::integer,
+        missing);
 END $$;
 
-CREATE AGGREGATE hushcount_sum(hushcount_parts) (
+CREATE OR REPLACE AGGREGATE hushcount_sum(hushcount_parts) (
     sfunc = array_append, stype = hushcount_parts[], initcond = '{}', finalfunc = hushcount_add_up, parallel = safe);
 
-CREATE TYPE hushcount_quotient AS (ratio float8, low float8, high float8, delayed boolean, withheld text);
-
 -- The caps need not refuse both figures alike, so the interval reaches from one's low end over the other's high end to the reverse.
-CREATE FUNCTION hushcount_ratio(numerator hushcount_figure, denominator hushcount_figure) RETURNS hushcount_quotient
+CREATE OR REPLACE FUNCTION hushcount_ratio(numerator hushcount_figure, denominator hushcount_figure) RETURNS hushcount_quotient
 LANGUAGE sql IMMUTABLE PARALLEL SAFE
 RETURN CASE
     WHEN (numerator.estimated AND denominator.estimated) IS NOT TRUE THEN
-        ROW(NULL, NULL, NULL, NULL, 'A figure lacks keys or events, counts listeners, or has no estimate.')::hushcount_quotient
+        ROW(NULL, NULL, NULL, NULL,
+            'A figure lacks keys, events or minutes, counts listeners, or has no estimate. Name its regions or types with hushcount_in.')::hushcount_quotient
+    WHEN 'delayed' IN (numerator.quality, denominator.quality) THEN
+        ROW(NULL, NULL, NULL, true, 'A delay has moved events into or out of the period.')::hushcount_quotient
     WHEN denominator.low <= 0 THEN
         ROW(NULL, NULL, NULL, NULL, 'The denominator cannot be told from zero.')::hushcount_quotient
     ELSE ROW(
         greatest(0, numerator.figure)::float8 / denominator.figure,
         greatest(0, numerator.low)::float8 / denominator.high,
         greatest(0, numerator.high)::float8 / denominator.low,
-        'delayed' IN (numerator.quality, denominator.quality),
+        false,
         NULL)::hushcount_quotient
 END;

@@ -1,18 +1,47 @@
 -- The tables of every export, which only their owner reads. Layout fills in the names in double braces.
 
+-- The terms of one key's figure in one period that add up over keys and days. `whole` is false in the views that lack unlisted keys.
+CREATE TYPE hushcount_parts AS (
+    key text[], first_minute timestamptz, last_minute timestamptz, whole boolean, incomplete boolean, delayed boolean,
+    listeners boolean, unmeasured boolean, count bigint, stddev float8, roundings integer, estimate bigint, variance float8,
+    bias_down float8, upper_variance float8, upper_bias float8, early float8, early_variance float8, late float8, untimed float8,
+    weight float8, refused_weight float8, unbounded boolean, guess boolean, withholds_guess boolean,
+    missing_minutes integer,
+    -- Those of the key's values that the events carried. Two keys that differ only in names from the catalogue can share events.
+    event_values text[],
+    -- The values beside the track, such as its region. Where the view may lack some that a sum is meant to cover, it says so.
+    other_values text[], may_lack_values boolean,
+    -- Those that the sum is meant to cover, if hushcount_in has named them.
+    named_values text[]);
+
+-- `estimated` is true if the figure estimates all events, with both ends of its interval. `days` counts the UTC days of its rows,
+-- and `missing_minutes` their minutes without a release.
+CREATE TYPE hushcount_figure AS (figure bigint, low bigint, high bigint, quality text, estimated boolean, days integer, missing_minutes integer);
+
+CREATE TYPE hushcount_quotient AS (ratio float8, low float8, high float8, delayed boolean, withheld text);
+
 -- Its one row is the cursor. Every transaction of an exporter starts by locking it.
 CREATE TABLE hushcount_export (
     layout text NOT NULL,
-    -- Every minute up to this one has been dealt with, published or not.
+    -- The newest release that has been dealt with, and the newest that had the key.
     last_minute timestamptz,
     last_release timestamptz,
     catalogue_version text,
     -- Embargoes have ended up to this minute. It is written as in the catalogue, so a date sorts before its minutes.
-    released_up_to text COLLATE "C");
+    released_up_to text COLLATE "C",
+    revision integer,
+    cluster text,
+    -- The start of the first day that the tables are meant to have.
+    first_minute timestamptz,
+    latest_is_stale boolean NOT NULL DEFAULT false,
+    -- Whether the events themselves carried the key's artist, label or the like on every day.
+    names_from_events boolean);
 
 -- The hours and days that have been copied. `copied_at` was the cluster's latest release then, and dates their marks of delays.
 CREATE TABLE hushcount_periods (
     kind text, first_minute timestamptz, last_minute timestamptz NOT NULL, copied_at timestamptz NOT NULL,
+    -- The token may see other keys of it than it did then.
+    stale boolean NOT NULL DEFAULT false,
     PRIMARY KEY (kind, first_minute));
 
 -- Who may read. A row without a label gives every key, and a role's rows add up.

@@ -342,6 +342,39 @@ class ObjectStoreIT {
     }
 
     @Test
+    void aLeaderWithoutTheKeysHandsOverToANodeThatHasThem() throws IOException {
+        try (Drill drill = start(3, "")) {
+            drill.playMinute();
+            String leader = drill.awaitStatus("a leader", _ -> true).controller();
+            Files.delete(drill.node(leader).directory().storeCredentials());
+            drill.playMinute();
+            awaitBackup(drill);
+            drill.assertUnchanged();
+        }
+    }
+
+    @Test
+    void aClusterWhoseFolderIsTakenOverHaltsUntilItTakesItBack() throws IOException {
+        try (Drill drill = start(1, "")) {
+            drill.playMinute();
+            store.bucket.put("writers/000000001.0123456789abcdef", new byte[0]);
+            drill.setClock(drill.now().plus(ofMinutes(1)));
+            drill.awaitWithheld("has been replaced");
+            drill.awaitStatus(
+                    "the halt",
+                    status -> status.withheld() != null && status.withheld().halted());
+            drill.assertTakesNoEvents();
+            operator(drill, "recover", "--confirm=restore,abandon-day,give-up-days,take-over-store")
+                    .failsWith("has been replaced");
+
+            drill.run("admin", "take-over-store").ok();
+            drill.playMinute();
+            awaitBackup(drill);
+            drill.assertUnchanged();
+        }
+    }
+
+    @Test
     void aDiskImageThatIsPutBackHaltsTheCluster() throws IOException {
         Path image = work.resolve("image");
         try (LoopDisk disk = new LoopDisk(work, "xfs");
@@ -441,6 +474,21 @@ class ObjectStoreIT {
             loseEveryMachine(drill);
             operator(drill, "recover", "--confirm=restore,abandon-day,give-up-days,take-over-store")
                     .ok();
+            drill.assertUnchanged();
+        }
+    }
+
+    @Test
+    void aRecoveryFromABackupByHandTakesTheRestFromTheStore() throws IOException {
+        try (Drill drill = start(1, "")) {
+            drill.run("admin", "backup", "by-hand").ok();
+            drill.playMinute();
+            awaitBackup(drill);
+
+            loseEveryMachine(drill);
+            String confirm = "--confirm=restore,abandon-day,give-up-days,take-over-store";
+            drill.run("admin", "recover", "--backup", "by-hand", confirm).failsWith("may hold more");
+            operator(drill, "recover", "--backup", "by-hand", confirm).ok();
             drill.assertUnchanged();
         }
     }

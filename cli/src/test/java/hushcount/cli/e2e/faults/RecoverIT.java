@@ -224,6 +224,9 @@ class RecoverIT {
             assertThat(statusForOwnerOf(work.resolve("other"), drill)).isEqualTo(401);
             String proof = proofOf(folder, drill);
             assertThat(statusFor(proof, drill)).isEqualTo(200);
+            assertThat(statusFor(proof, drill))
+                    .as("for whoever has seen it in use")
+                    .isEqualTo(401);
 
             operator.run(
                             "admin",
@@ -281,8 +284,11 @@ class RecoverIT {
                 drill.putFolderBack(node);
             });
             drill.awaitWithheld("are copies");
+            assertThat(statusForOwnerOf(drill.cluster.directory(), drill)).isEqualTo(200);
+            drill.run("admin", "token", "create", "second", "--role", "operator")
+                    .ok();
+            assertThat(drill.run("admin", "audit").ok()).containsPattern("ca.key.*create-token second");
             String proof = proofOf(drill.cluster.directory(), drill);
-            assertThat(statusFor(proof, drill)).isEqualTo(200);
 
             drill.run("admin", "abandon-day").ok();
             drill.awaitSettled();

@@ -83,16 +83,17 @@ public class TotalLossIT {
                             .read("/v1/counts?minute=" + START + "&track=unplayed&region=US")
                             .text())
                     .contains("Silence");
-            operator.run("admin", "catalogue", "remove", "--dir", dir).ok();
-            operator.run("admin", "restore", backups, "--dir", dir).ok();
-            assertThat(operator.run("admin", "catalogue", "show", "--dir", dir).ok())
-                    .as("an old backup undoes nothing")
-                    .contains("no catalogue");
+            operator.run("admin", "catalogue", "remove", "--dir", dir).failsWith("is halted");
             drill.assertUnchanged(START, START);
             drill.assertTakesNoEvents();
             assertThat(operator.run("admin", "audit", "--dir", dir).ok()).contains("revoke-token operator");
             assertThat(operator.run("status", "--dir", dir).ok()).contains("admin begin");
             operator.run("admin", "abandon-day", "--dir", dir).ok();
+            operator.run("admin", "catalogue", "remove", "--dir", dir).ok();
+            operator.run("admin", "restore", backups, "--dir", dir).ok();
+            assertThat(operator.run("admin", "catalogue", "show", "--dir", dir).ok())
+                    .as("an old backup undoes nothing")
+                    .contains("no catalogue");
             assertThat(drill.latest()).as("the lost cluster's is unknown").isEmpty();
             operator.run("admin", "clock", RESTART.plus(ofDays(1)), "--dir", dir)
                     .ok();

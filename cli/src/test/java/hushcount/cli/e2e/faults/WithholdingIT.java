@@ -80,7 +80,9 @@ class WithholdingIT {
         assertHalted(lost);
         drill.assertTakesNoEvents();
         assertThat(drill.run("status").ok()).contains("WITHHELD", ROLLED_BACK, "admin abandon-day");
-        drill.assertUnchanged(START, MIDNIGHT);
+        assertThat(drill.readStatus(START))
+                .as("with a token that may have been revoked")
+                .isEqualTo(503);
         drill.abandonToday();
         assertThat(drill.readStatus(lost)).isEqualTo(404);
         drill.assertUnchanged(START, MIDNIGHT);
@@ -275,7 +277,7 @@ class WithholdingIT {
         drill.restartAll(
                 _ -> drill.run("admin", "declare-controller-lost", folder).ok());
         assertHalted(MIDNIGHT.plus(ofMinutes(1)));
-        drill.assertUnchanged();
+        assertThat(drill.readStatus(START)).isEqualTo(503);
 
         if (!oneReturns) {
             drill.join("replace", "n2");
@@ -326,7 +328,7 @@ class WithholdingIT {
                         .failsWith("holds no sound copy"));
         goOnFrom(survivor);
         assertHalted(MIDNIGHT.plus(ofMinutes(1)));
-        drill.assertUnchanged();
+        assertThat(drill.readStatus(START)).isEqualTo(503);
         drill.abandonToday();
         drill.playUntilSettled(3);
         survivor.kill();
@@ -344,7 +346,11 @@ class WithholdingIT {
         drill.playMinute();
         drill.node("n3").kill();
 
+        drill.run("admin", "declare-controller-lost", behind.directory().root())
+                .failsWith("n1 holds more of the controller than n2");
+        whole.kill();
         goOnFrom(behind);
+        whole.start();
         Path former = whole.directory().data().resolve("former-controller");
         drill.await("the copy to be set aside", () -> Drill.hasLogged(whole, "so that is kept in"));
         behind.kill();
@@ -354,6 +360,8 @@ class WithholdingIT {
         Files.move(Directories.list(former).getFirst(), present);
         goOnFrom(whole);
         drill.awaitWithheld(ROLLED_BACK);
+        drill.await(
+                "the abandonment", () -> drill.run("admin", "abandon-day").out().contains("is abandoned"));
         drill.assertUnchanged();
     }
 

@@ -140,6 +140,14 @@ public final class PostgresServer implements AutoCloseable {
         return run("counts", user + "&currentSchema=" + schema, sql);
     }
 
+    List<String> asSuperuser(String sql) {
+        return run("counts", "postgres", sql);
+    }
+
+    int port() {
+        return port;
+    }
+
     private List<String> run(String database, String user, String sql) {
         try (Connection connection = DriverManager.getConnection(address(database, user));
                 Statement statement = connection.createStatement()) {

@@ -1,6 +1,7 @@
 package hushcount.cli.read.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import hushcount.cli.read.Answer;
 import hushcount.formats.Json;
@@ -19,6 +20,7 @@ import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The functions in SQL repeat rules that the cluster and {@code get} own. */
@@ -38,10 +40,8 @@ class SumsTest {
     void randomSumsAndRatiosAreThoseOfGet() throws Exception {
         List<Expected> sums = IntStream.range(0, SUMS).mapToObj(this::randomSum).toList();
         try (PostgresServer server = new PostgresServer();
-                Database database = new Database(server.url("sums"))) {
-            database.prepare();
-            new Layout(List.of("track"), "track", Map.of()).install(database);
-            database.script("CREATE TABLE terms AS SELECT 0 AS sum, (NULL::hushcount_parts).* LIMIT 0");
+                Database database = new Database(Address.of(server.url("sums")))) {
+            install(database);
             database.copy("terms", copy -> parts.forEach(copy));
             database.script("""
                     CREATE TABLE sums AS
@@ -56,7 +56,7 @@ class SumsTest {
             for (int sum = 0; sum < SUMS; sum++) {
                 assertThat(found.get(sum))
                         .as("sum %d", sum)
-                        .isEqualTo(Arrays.stream(sums.get(sum).answer.cellsAfter(false))
+                        .isEqualTo(Arrays.stream(sums.get(sum).answer.cellsAfter(Answer.Extras.NONE))
                                 .map(String::valueOf)
                                 .collect(Collectors.joining("|")));
             }
@@ -72,7 +72,101 @@ class SumsTest {
             assertThat(divided).isGreaterThan(100);
         }
         assertThat(sums.stream().map(sum -> sum.answer.quality().word()).distinct())
-                .containsExactlyInAnyOrder("good", "fair", "rough", "at least", "noise", "delayed", "incomplete");
+                .containsExactlyInAnyOrder(
+                        "good",
+                        "fair",
+                        "rough",
+                        "at least",
+                        "noise",
+                        "delayed",
+                        "incomplete",
+                        "delayed and incomplete");
+    }
+
+    private static void install(Database database) {
+        database.prepare();
+        new Installer(database, new Layout(List.of("track"), "track", Map.of())).install(() -> {});
+        database.script(
+                "SET search_path = sums; CREATE TABLE terms AS SELECT 0 AS sum, (NULL::hushcount_parts).* LIMIT 0");
+    }
+
+    @Test
+    void theSharedCasesGetTheirAnswers() throws Exception {
+        JsonNode cases = Json.MAPPER.readTree(SumsTest.class.getResourceAsStream("/figure-cases.json"));
+        try (PostgresServer server = new PostgresServer();
+                Database database = new Database(Address.of(server.url("sums")))) {
+            install(database);
+            database.script("CREATE TABLE cases (name text, parts hushcount_parts)");
+            for (JsonNode sum : cases.required("sums")) {
+                int key = 0;
+                for (JsonNode part : sum.required("parts")) {
+                    database.update(
+                            "INSERT INTO cases VALUES (?, jsonb_populate_record(NULL::hushcount_parts, ?::jsonb))",
+                            sum.required("name").asString(),
+                            inSql(part, "t" + key++, sum.required("listeners").asBoolean()));
+                }
+            }
+            database.script("CREATE TABLE sums AS SELECT name, hushcount_sum(parts) AS total FROM cases GROUP BY name");
+
+            for (JsonNode sum : cases.required("sums")) {
+                JsonNode found = Json.MAPPER.readTree(database.text(
+                                "SELECT to_json(total) FROM sums WHERE name = ?",
+                                sum.required("name").asString())
+                        .orElseThrow());
+                assertThat(found.get("missing_minutes")).isEqualTo(sum.at("/row/missing_minutes"));
+                assertThat((Object) ((ObjectNode) found).retain("figure", "low", "high", "quality"))
+                        .as(sum.required("name").asString())
+                        .isEqualTo(sum.required("answer"));
+            }
+            for (JsonNode ratio : cases.required("ratios")) {
+                JsonNode found = Json.MAPPER.readTree(database.text(
+                                "SELECT to_json(hushcount_ratio(a.total, b.total)) FROM sums a, sums b WHERE a.name = ? AND b.name = ?",
+                                ratio.required("numerator").asString(),
+                                ratio.required("denominator").asString())
+                        .orElseThrow());
+                for (String end : List.of("ratio", "low", "high")) {
+                    assertThat(orNone(found.get(end)))
+                            .as("%s of %s", end, ratio)
+                            .isCloseTo(orNone(ratio.get(end)), within(1e-9));
+                }
+                assertThat(found.get("withheld").isNull())
+                        .isEqualTo(!ratio.get("ratio").isNull());
+            }
+        }
+    }
+
+    private static double orNone(JsonNode number) {
+        return number.isNull() ? -1 : number.asDouble();
+    }
+
+    /** A row of {@code export --per} as {@code hushcount_parts}. */
+    private static ObjectNode inSql(JsonNode row, String track, boolean listeners) {
+        ObjectNode part = Json.MAPPER
+                .createObjectNode()
+                .put("first_minute", "2026-03-06 00:00Z")
+                .put("last_minute", "2026-03-06 23:59Z")
+                .put("whole", !row.path("listed_only").asBoolean(false))
+                .put("listeners", listeners)
+                .put("unmeasured", !row.has("part_estimate"))
+                .put("may_lack_values", false);
+        part.putArray("key").add(track);
+        part.putArray("event_values").add(track);
+        part.putArray("other_values");
+        List.of(
+                        "bias_down",
+                        "upper_bias",
+                        "early",
+                        "early_variance",
+                        "late",
+                        "untimed",
+                        "refused_weight",
+                        "missing_minutes")
+                .forEach(name -> part.put(name, 0));
+        List.of("incomplete", "delayed", "unbounded", "guess", "withholds_guess")
+                .forEach(name -> part.put(name, false));
+        row.forEachEntry((name, value) ->
+                part.set(name.equals("change") ? "count" : name.replaceFirst("^(part|change)_", ""), value));
+        return part;
     }
 
     private static Optional<Ratio> parse(String row) {
@@ -111,6 +205,7 @@ class SumsTest {
             row.addAll(List.of(whole, isIncomplete, isDelayed, listeners, hasEstimates && estimate == null));
             row.addAll(List.of(count, stddev, 1));
             row.addAll(partsOf(estimate));
+            row.addAll(Arrays.asList(0, "{t" + key + "}", "{}", false, null));
             parts.add(row);
             if (oneIn(5)) {
                 // As a join with the catalogue repeats a duet.
@@ -137,7 +232,7 @@ class SumsTest {
         }
         return new Expected(
                 Answer.of(row, listeners),
-                estimate != null && !estimate.saturated() && !listeners && whole && !incomplete);
+                estimate != null && !estimate.saturated() && !listeners && whole && !incomplete && !delayed);
     }
 
     private Estimate randomEstimate(long count, double stddev, boolean withholds) {

@@ -18,112 +18,18 @@ import java.util.concurrent.CancellationException;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class TablesTest {
-    private static final Layout BY_REGION = new Layout(List.of("track", "region"), "track", Map.of());
-
-    /** The start of 6 March 2026. */
-    private static final int MIDNIGHT = Minutes.firstOf(20518);
-
-    private static final int DAY = Minutes.PER_DAY;
-
-    private static PostgresServer server;
-    private static int schemas;
-
-    private final StagedSource source = new StagedSource();
-    private String schema;
-
-    @BeforeAll
-    static void start() throws Exception {
-        server = new PostgresServer();
-        for (String role : List.of("harbour", "rival", "analyst", "planner", "stranger")) {
-            server.rows("hushcount", "public", "CREATE ROLE " + role + " LOGIN");
-        }
-    }
-
-    @AfterAll
-    static void stop() throws IOException {
-        if (server != null) {
-            server.close();
-        }
-    }
-
-    @BeforeEach
-    void takeANewSchema() {
-        schema = "s" + schemas++;
-        source.listed = List.of(List.of("t1", "US"), List.of("t1", "DE"), List.of("t2", "US"));
-    }
-
-    private List<String> rows(String sql) {
-        return rowsFor("hushcount", sql);
-    }
-
-    private List<String> rowsFor(String role, String sql) {
-        return server.rows(role, schema, sql);
-    }
-
-    private static Instant instantOf(int minute) {
-        return Instant.ofEpochMilli(Minutes.startMillis(minute));
-    }
-
-    /** One run of the command, which walks the minutes as {@code ReleaseWalk} does. */
-    private final class Exporter implements AutoCloseable {
-        final Database database = new Database(server.url(schema));
-        final Tables tables;
-        final TableSink sink;
-        int next;
-
-        Exporter(Layout layout, int first, List<Instant> commits, String... labels) {
-            tables = new Tables(database, layout, source, List.of(labels));
-            sink = new TableSink(tables, commits::add);
-            next = tables.cursor().map(last -> last + 1).orElse(first);
-        }
-
-        Exporter(int first, String... labels) {
-            this(BY_REGION, first, new ArrayList<>(), labels);
-        }
-
-        void walk(IntPredicate isPublished) throws IOException {
-            for (; next <= source.latest; next++) {
-                if (isPublished.test(next)) {
-                    sink.write(instantOf(next));
-                } else {
-                    sink.passUnpublished(instantOf(next));
-                }
-            }
-            sink.caughtUp();
-        }
-
-        void walkTo(int minute) throws IOException {
-            source.latest = minute;
-            walk(_ -> true);
-        }
-
-        void finish() {
-            tables.refreshCatalogue();
-            for (int steps = 0; tables.tidy(); steps++) {
-                assertThat(steps).isLessThan(100);
-            }
-        }
-
-        @Override
-        public void close() {
-            database.close();
-        }
-    }
-
+class TablesTest extends WithTables {
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})
     void whateverFailsTheTablesHoldExactlyWhatTheirCursorSays(long seed) throws IOException {
         Random random = new Random(seed);
         int first = MIDNIGHT - 300 + random.nextInt(60);
         int abandoned = MIDNIGHT + 60 + random.nextInt(300);
+        source.abandonedAfter.put(Minutes.day(MIDNIGHT), abandoned - 1);
         IntPredicate isPublished = minute -> minute < abandoned || minute >= MIDNIGHT + DAY;
         List<Instant> commits = new ArrayList<>();
         Exporter[] exporters = {new Exporter(BY_REGION, first, commits), new Exporter(BY_REGION, first, commits)};
@@ -146,9 +52,9 @@ class TablesTest {
             int turn = random.nextInt(2);
             source.beforeEachRow = sometimesFail;
             try {
-                exporters[turn].walk(isPublished);
+                exporters[turn].walk();
             } catch (Failure _) {
-                // The walk goes on from the minute that failed.
+                // The next step goes on from the cursor.
             } catch (CancellationException _) {
                 exporters[turn].close();
                 exporters[turn] = new Exporter(BY_REGION, first, commits);
@@ -157,7 +63,7 @@ class TablesTest {
         }
         source.beforeEachRow = () -> {};
         for (Exporter exporter : exporters) {
-            exporter.walk(isPublished);
+            exporter.walk();
             exporter.finish();
             exporter.close();
         }
@@ -184,7 +90,9 @@ class TablesTest {
                 IntStream.rangeClosed(first, cursor).filter(isPublished).toArray();
         for (int minute : published) {
             int midnight = minute - minute % DAY;
-            boolean endsEarly = minute < cursor && !isPublished.test(minute + 1);
+            // At the cursor, the cluster may not have known yet that the day had ended.
+            boolean isClosed = minute < cursor || found.containsAll(linesOf("day", midnight, midnight, minute));
+            boolean endsEarly = isClosed && !isPublished.test(minute + 1);
             if (minute == published[published.length - 1]) {
                 expected.addAll(linesOf("latest", minute, midnight, minute));
             }
@@ -315,7 +223,9 @@ class TablesTest {
     void neitherAnotherRolesNameNorAPreparedPlanGivesMoreOrLessThanARoleMaySee() throws IOException {
         source.records = List.of(new Entry("t1", "Own", "Harbour", "1999"), new Entry("t2", "Not", "Rival", "1999"));
         try (Exporter exporter = new Exporter(MIDNIGHT - 1, "Harbour", "Rival");
-                Database harbour = new Database(server.url(schema).replace("user=hushcount", "user=harbour"))) {
+                Database harbour =
+                        new Database(Address.of(server.url(schema).replace("user=hushcount", "user=harbour")))) {
+            harbour.script("SET search_path = " + schema);
             exporter.walkTo(MIDNIGHT);
             exporter.finish();
             rows("INSERT INTO readers VALUES ('harbour', 'Harbour', false), ('planner', NULL, true)");
@@ -403,9 +313,11 @@ class TablesTest {
                 "SELECT (s).quality, (s).days FROM (SELECT hushcount_sum(parts) s FROM label_daily WHERE region = 'US') t";
         try (Exporter exporter = new Exporter(MIDNIGHT - 1, "Harbour")) {
             exporter.walkTo(MIDNIGHT);
-            exporter.next = MIDNIGHT + 3 * DAY - 1;
-            exporter.walkTo(exporter.next);
+            source.withoutRelease.addAll(List.of(20518, 20519));
+            exporter.walkTo(MIDNIGHT + 3 * DAY - 1);
+            exporter.finish();
             assertThat(rows(total)).containsExactly("at least|4");
+            source.withoutRelease.clear();
             exporter.finish();
         }
 
@@ -486,8 +398,8 @@ class TablesTest {
 
         assertThat(rows("SELECT key_day, \"a \"\"b\"\"; {{key}} ? $$ $q$\", key_part_late FROM label_daily"))
                 .isEmpty();
-        try (Database database = new Database(server.url(schema))) {
-            assertThatThrownBy(() -> new Tables(database, BY_REGION, source, List.of()))
+        try (Database database = connect()) {
+            assertThatThrownBy(() -> new Tables(database, BY_REGION, source, List.of(), null))
                     .hasMessageContaining("Name another schema");
         }
     }

@@ -51,14 +51,22 @@ final class Codecs implements CompressionCodecFactory {
             case SNAPPY -> ofBlocks(new SnappyDecompressor());
             case ZSTD -> ofBlocks(new ZstdDecompressor());
             case LZ4_RAW -> ofBlocks(new Lz4Decompressor());
-            case LZ4 ->
-                (in, page) -> fill(new Lz4HadoopStreams().createInputStream(new ByteArrayInputStream(in)), page);
+            case LZ4 -> Codecs::inflateEitherLz4;
             case GZIP -> (in, page) -> fill(new GZIPInputStream(new ByteArrayInputStream(in)), page);
             default ->
                 throw new IllegalArgumentException(
                         "it is compressed with " + name + "; write it with snappy, zstd, gzip or lz4");
         };
         return codec;
+    }
+
+    /** Under this name Hadoop writes frames, which begin with a size that fits the page, and fastparquet one bare block. */
+    private static int inflateEitherLz4(byte[] in, byte[] page) throws IOException {
+        boolean isFramed = in.length > Integer.BYTES
+                && Integer.compareUnsigned(ByteBuffer.wrap(in).getInt(), page.length) <= 0;
+        return isFramed
+                ? fill(new Lz4HadoopStreams().createInputStream(new ByteArrayInputStream(in)), page)
+                : ofBlocks(new Lz4Decompressor()).inflate(in, page);
     }
 
     private static Codec ofBlocks(Decompressor blocks) {

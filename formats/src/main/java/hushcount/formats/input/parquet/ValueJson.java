@@ -8,22 +8,27 @@ import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.LocalDate;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.time.zone.ZoneRules;
 import java.util.Arrays;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import org.apache.parquet.hadoop.metadata.FileMetaData;
 import org.apache.parquet.io.api.Binary;
 import org.apache.parquet.io.api.PrimitiveConverter;
 import org.apache.parquet.schema.LogicalTypeAnnotation.DateLogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.DecimalLogicalTypeAnnotation;
+import org.apache.parquet.schema.LogicalTypeAnnotation.Float16LogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.IntLogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.StringLogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.TimestampLogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.UUIDLogicalTypeAnnotation;
 import org.apache.parquet.schema.PrimitiveType;
 import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
-import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
 /** Writes Parquet's single values as JSON, so that an id or a time reads as it would in a file of text. */
@@ -38,12 +43,18 @@ final class ValueJson {
     private static final double FIRST_INEXACT_DOUBLE = 0x1p53;
 
     private final JsonGenerator json;
-    /** The old type of timestamp names no zone. Spark and Hive write UTC, and Impala or pandas any local time. */
+    /** The old type of timestamp names no zone. Spark writes UTC, and Impala or pandas any local time. */
     private final boolean oldTimesAreUtc;
 
-    ValueJson(JsonGenerator json, @Nullable String writer) {
+    /** Hive's times are local too, but it stores them as if they were in its own zone, converted to UTC. */
+    private final ZoneRules hivesZone;
+
+    ValueJson(JsonGenerator json, FileMetaData file) {
         this.json = json;
-        oldTimesAreUtc = writer != null && writer.startsWith("parquet-mr version");
+        String writer = file.getCreatedBy();
+        String zone = file.getKeyValueMetaData().get("writer.time.zone");
+        oldTimesAreUtc = zone == null && writer != null && writer.startsWith("parquet-mr version");
+        hivesZone = (zone == null ? ZoneOffset.UTC : ZoneId.of(zone)).getRules();
     }
 
     static boolean isText(PrimitiveType type) {
@@ -133,9 +144,13 @@ final class ValueJson {
             return value -> {
                 ByteBuffer parts = value.toByteBuffer().order(ByteOrder.LITTLE_ENDIAN);
                 long nanos = parts.getLong();
+                long seconds = (parts.getInt() - JULIAN_DAY_OF_1970) * SECONDS_PER_DAY
+                        + Math.floorDiv(nanos, NANOS_PER_SECOND);
                 times.write(
-                        (parts.getInt() - JULIAN_DAY_OF_1970) * SECONDS_PER_DAY
-                                + Math.floorDiv(nanos, NANOS_PER_SECOND),
+                        seconds
+                                + hivesZone
+                                        .getOffset(Instant.ofEpochSecond(seconds))
+                                        .getTotalSeconds(),
                         Math.floorMod(nanos, NANOS_PER_SECOND));
             };
         }
@@ -147,18 +162,40 @@ final class ValueJson {
                     ByteBuffer halves = value.toByteBuffer().order(ByteOrder.BIG_ENDIAN);
                     json.writeString(new UUID(halves.getLong(), halves.getLong()).toString());
                 };
-            case null, default -> this::writeText;
+            case Float16LogicalTypeAnnotation _ -> this::writeBytes;
+            case null ->
+                type.getPrimitiveTypeName() == PrimitiveTypeName.FIXED_LEN_BYTE_ARRAY
+                        ? this::writeUntyped
+                        : this::writeText;
+            default -> this::writeText;
         };
     }
 
-    /** Bytes that are no text become an object, which spoils its row only if that column is read. */
+    /** polars writes an integer of 128 bits so, and a small one's bytes happen to be UTF-8. */
+    private void writeUntyped(Binary value) {
+        for (byte each : value.getBytesUnsafe()) {
+            if (Character.isISOControl(each)) {
+                writeBytes(value);
+                return;
+            }
+        }
+        writeText(value);
+    }
+
     private void writeText(Binary value) {
         byte[] bytes = value.getBytesUnsafe();
         if (EventRules.isWellFormed(bytes, 0, bytes.length)) {
             json.writeUTF8String(bytes, 0, bytes.length);
         } else {
-            json.writeStartObject().writeBinaryProperty("base64", bytes).writeEndObject();
+            writeBytes(value);
         }
+    }
+
+    /** Bytes that are no text become an object, which spoils its row only if that column is read. */
+    private void writeBytes(Binary value) {
+        json.writeStartObject()
+                .writeBinaryProperty("base64", value.getBytesUnsafe())
+                .writeEndObject();
     }
 
     /** pandas stores a column of integers as doubles once it has a gap, and the gap may be NaN. Unlike text, 77.0 is then surely 77. */

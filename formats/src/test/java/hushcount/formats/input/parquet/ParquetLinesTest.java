@@ -123,6 +123,15 @@ class ParquetLinesTest {
         assertThat(lines(file)).isEmpty();
     }
 
+    /** The last two files were put together byte by byte, after the format's description. */
+    @Test
+    void otherWritersHabitsAreReadOrSpoilOnlyTheirColumn() throws IOException {
+        assertThat(lines(resource("fastparquet-lz4"))).hasSize(40);
+        assertThat(lines(resource("polars-int128"), "track")).hasSize(40).allMatch(line -> line.contains("base64"));
+        assertThat(lines(resource("hive-in-berlin"))).containsExactly("{\"time\":\"2026-03-03T21:30:00.000\"}");
+        assertThat(lines(resource("empty-page"))).containsExactly("{\"track\":\"a\"}", "{\"track\":\"b\"}");
+    }
+
     @Test
     void damageGivesWholeLinesOrARefusal() throws Exception {
         byte[] sound = Files.readAllBytes(resource("spark"));

@@ -26,6 +26,11 @@ final class Demand {
         return ratios.computeIfAbsent(minute, _ -> isKnown(minute) ? activity.ratioForPoints(minute) : 0);
     }
 
+    /** The points that everyone has asked for by then, counting at most so many of each listener's. */
+    double upTo(double points, int minute) {
+        return minute == Anchors.MIDNIGHT ? 0 : activity.at(minute).demandBetween(0, points);
+    }
+
     /** Whether many listeners have asked for several times their points. */
     boolean isHeavy(int minute) {
         return activity.isCommon(minute);

@@ -24,7 +24,8 @@ import java.util.OptionalDouble;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Versions 4 to 6 of the estimator, which differ only in their intervals: see {@link AlbumListening}, {@link Bursts} and {@link DrySpells}.
+ * Versions 4 to 7 of the estimator, which differ only in their intervals: see {@link AlbumListening}, {@link Bursts}, {@link DrySpells}
+ * and {@link DearListening}.
  * It cuts a period at the anchors, and scales a key's events in each piece up by its group's
  * ratio of refused to counted events in that piece. So it does not matter when the key was played, or when its listeners came.
  * It assumes that they are capped as often as the group's other listeners at the same time.
@@ -205,6 +206,7 @@ final class SpanEstimator implements Estimator {
         private final Doubts open;
         private final Bursts bursts;
         private final double unseenEvents;
+        private final double lostToPrice;
         private final @Nullable NoiseFilter filter;
 
         /** By the number of anchors at which a key was hidden; 0 until it is needed. */
@@ -233,6 +235,9 @@ final class SpanEstimator implements Estimator {
                             bursts,
                             repeats.mostRefusedForPoints(minute),
                             piece -> repeats.explainMost(cuts[piece], cuts[piece + 1]))
+                    : 0;
+            lostToPrice = calibration.versions().allowsForPrices()
+                    ? DearListening.mostLost(demand, calibration.parameters().caps(), priceStep, since, minute)
                     : 0;
             filter = since == MIDNIGHT && Anchors.through(minute) != MIDNIGHT
                     ? new NoiseFilter(cuts, profile, noise, keyVariance)
@@ -267,7 +272,7 @@ final class SpanEstimator implements Estimator {
             }
             Bursts.Doubt burst = bursts.about(events, profile.perEvent((double) (now - before)));
             return open.around(raw, unfiltered, timing, burst, profile.latestDoubt(), before, now)
-                    .withUnseen(unseenEvents);
+                    .withUnseen(unseenEvents + lostToPrice * Math.max(0, raw.mean()));
         }
 
         /** A key is taken to have been played like its group until its first value that is shown. */

@@ -15,7 +15,7 @@ import java.util.regex.Pattern;
 
 /**
  * A day as the store holds it, up to one release. It is two objects: an index of the counter shards' files, which nodes can open,
- * and the plan with the day's secret, which only the authority's key opens. The plan is written last, so one that exists is whole.
+ * and the plan with the day's secret, which only the authority's key opens. The plan is written last.
  *
  * @param history tells apart the days of clusters that were created again from the same folders
  * @param closed whether the day ended with that release

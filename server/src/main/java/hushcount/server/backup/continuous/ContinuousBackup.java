@@ -1,6 +1,7 @@
 package hushcount.server.backup.continuous;
 
 import hushcount.env.Environment;
+import hushcount.formats.Json;
 import hushcount.formats.Minutes;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.admin.Refusal;
@@ -17,6 +18,7 @@ import hushcount.server.control.state.ControllerState;
 import hushcount.server.counter.CounterService;
 import hushcount.server.identity.Genesis;
 import hushcount.server.identity.Token;
+import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
 import hushcount.server.settings.StoreAddress;
 import hushcount.server.settings.StoreSettings;
@@ -24,10 +26,12 @@ import hushcount.server.view.Day;
 import hushcount.server.view.Progress;
 import hushcount.server.view.StoreWriter;
 import hushcount.server.view.View;
+import hushcount.server.view.Worker;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
@@ -43,8 +47,9 @@ import org.jspecify.annotations.Nullable;
  * any of this, and a release only for its mark.
  */
 public final class ContinuousBackup implements StoreNews, AutoCloseable {
-    private final Environment env;
+    private static final Duration BETWEEN_FAREWELLS = Duration.ofSeconds(5);
 
+    private final Environment env;
     private final ControllerLink controller;
     private final Supplier<Optional<ControllerState>> ledState;
     private final Bucket.Opener buckets;
@@ -52,7 +57,7 @@ public final class ContinuousBackup implements StoreNews, AutoCloseable {
     private final RevocationMarks revocations;
     private final FolderClaim claim;
     private final ShardUploader uploader;
-    private final DayUpload openDay;
+    private final OpenDay openDay;
     private final ClosedDays closedDays;
     private final ControllerFiles controllerFiles;
     private final CatalogueFiles catalogueFiles;
@@ -62,6 +67,7 @@ public final class ContinuousBackup implements StoreNews, AutoCloseable {
     private final BackupReach reach = new BackupReach();
     private volatile List<Chore> chores = List.of();
     private volatile @Nullable Rival rival;
+    private @Nullable Worker leaving;
     private boolean closed;
 
     /** The writer that had the folder when this cluster last looked. */
@@ -89,15 +95,16 @@ public final class ContinuousBackup implements StoreNews, AutoCloseable {
         claim = new FolderClaim(genesis.clusterId(), marks);
         marker = new ReleaseMarker(env::spawn, buckets, claim, marks);
         Offloads offloads = new Offloads(controller);
-        openDay = new DayUpload(new ShardHolders(env, peers), backups::sealedPlanOf);
+        openDay = new OpenDay(new DayUpload(new ShardHolders(env, peers), backups::sealedPlanOf), reach);
         closedDays = new ClosedDays(
                 new DayUpload(new ShardHolders(env, peers), backups::sealedPlanOf),
                 (store, day, offloaded) -> offloads.set(store, day, offloaded).join(),
                 reach);
         controllerFiles = new ControllerFiles(backups, controller, StoreWriter.draw(env.secureRandom()), reach);
         catalogueFiles = new CatalogueFiles(backups, scratch, reach);
-        move = new StoreMove(env, buckets);
-        formerStores = new FormerStores(env, this::leaveSettingsIn);
+        move = new StoreMove(env, buckets, claim);
+        formerStores = new FormerStores(genesis.settings().store(), buckets, claim, marks, controllerFiles::leaveIn);
+        peers.register(PeerMethod.TRY_STORE, request -> tryStore(Json.read(request, Long.class)));
         counter.remoteDays().takeFrom(new StoredDays(buckets, offloads));
         GaugeWithCallback.builder()
                 .name("hushcount_store_behind_seconds")
@@ -119,6 +126,23 @@ public final class ContinuousBackup implements StoreNews, AutoCloseable {
     @Override
     public CompletableFuture<OptionalInt> mark(View view) {
         return marker.mark(view);
+    }
+
+    /** For a leader that cannot reach the store, and looks for a node that can. */
+    private CompletableFuture<byte[]> tryStore(long version) {
+        View view = controller.current();
+        StoreSettings store = view == null ? null : view.schedule().store();
+        if (view == null || store == null || view.version() < version) {
+            return CompletableFuture.failedFuture(new IOException("this node does not have that view yet"));
+        }
+        CompletableFuture<?> tried =
+                mayWrite(view) && view.progress().agreed() != null ? mark(view) : marks.newestMinute(store.address());
+        return tried.thenApply(_ -> new byte[0]);
+    }
+
+    @Override
+    public boolean hasCheckedStart() {
+        return controller.hasCheckedStart();
     }
 
     @Override
@@ -164,7 +188,7 @@ public final class ContinuousBackup implements StoreNews, AutoCloseable {
     public synchronized void close() {
         closed = true;
         chores.forEach(Chore::close);
-        formerStores.close();
+        Optional.ofNullable(leaving).ifPresent(Worker::close);
         uploader.close();
     }
 
@@ -175,26 +199,26 @@ public final class ContinuousBackup implements StoreNews, AutoCloseable {
                     new Chore(env, "witness", this::nextRound, this::tidyMarks),
                     new Chore(env, "settings", this::nextRound, round -> controllerFiles.bringUpToDate(checked(round))),
                     new Chore(env, "catalogue", this::nextRound, round -> catalogueFiles.bringUpToDate(checked(round))),
-                    new Chore(env, "open_day", this::nextRound, round -> storeOpenDay(checked(round))),
+                    new Chore(env, "open_day", this::nextRound, round -> openDay.bringUpToDate(checked(round))),
                     new Chore(env, "closed_days", this::nextRound, round -> closedDays.bringUpToDate(checked(round))),
                     new Chore(env, "revocations", this::nextReadingRound, this::exchangeRevocations));
         }
-        if (!closed && view != null) {
-            formerStores.follow(view.schedule().store());
+        // The cluster keeps its name as a writer when its store is taken out of the settings.
+        if (leaving == null && !closed && view != null && view.schedule().writer() != null) {
+            leaving = new Worker(env, "store-former", this::leaveFormerStores);
+            leaving.start();
         }
+        Optional.ofNullable(leaving).ifPresent(Worker::wake);
         chores.forEach(Chore::wake);
     }
 
-    private boolean leaveSettingsIn(StoreAddress former) throws IOException {
-        View view = controller.current();
-        if (view == null || ledState.get().isEmpty()) {
-            return false;
+    private Duration leaveFormerStores() throws InterruptedException {
+        Optional<ControllerState> led = ledState.get().filter(state -> mayWrite(state.view()));
+        if (led.isPresent() && !formerStores.takeLeave(led.get())) {
+            env.sleep(BETWEEN_FAREWELLS);
+            return Duration.ZERO;
         }
-        Bucket bucket = buckets.open(former);
-        if (FolderClaim.isHeldBy(view, bucket)) {
-            controllerFiles.leaveIn(bucket, view);
-        }
-        return true;
+        return BETWEEN_FAREWELLS;
     }
 
     private Optional<Round> nextRound() {
@@ -228,6 +252,12 @@ public final class ContinuousBackup implements StoreNews, AutoCloseable {
 
     private void exchangeRevocations(Round round) throws IOException {
         View view = round.view();
+        if (view.progress().holds(Progress.Hold.REPLACED)) {
+            // No other chore runs during a halt, and the order that ends this one names the successor.
+            rival = FolderClaim.newestClaim(round.bucket())
+                    .map(successor -> new Rival(round.settings().address(), successor.generation()))
+                    .orElse(null);
+        }
         if (!view.progress().holds(Progress.Hold.UNCLAIMED)) {
             for (Token token : revocations.revivedAmong(view.topology().tokens(), round.bucket())) {
                 orderAgain("the token " + token.name(), new AdminRequest.RevokeToken(token.name()), view);
@@ -284,21 +314,6 @@ public final class ContinuousBackup implements StoreNews, AutoCloseable {
         } catch (FolderClaim.TakenException e) {
             rival = new Rival(round.settings().address(), e.generation);
             throw e;
-        }
-    }
-
-    private void storeOpenDay(Round round) throws IOException {
-        Optional<View.Published> newest = Optional.ofNullable(
-                        round.view().progress().published())
-                .flatMap(release -> round.view().newestOf(Minutes.day(release.minute())))
-                .filter(release -> !release.day().closed());
-        if (newest.isPresent()) {
-            Checkpoint due = new StoredDay(round.bucket(), newest.get().day())
-                    .checkpointAt(newest.get().proof());
-            if (!round.bucket().has(due.planName())) {
-                openDay.storeOpen(round, newest.get().day(), newest.get().proof());
-            }
-            reach.noteWhole(round, due);
         }
     }
 }

@@ -4,10 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import hushcount.server.admin.DayBackups;
 import hushcount.server.bucket.Bucket;
+import hushcount.server.control.witness.MarkWait;
 import hushcount.server.view.StoreWriter;
 import hushcount.server.view.View;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Matcher;
@@ -28,20 +30,27 @@ final class FolderClaim {
 
         final int generation;
 
-        TakenException(int generation) {
+        /** Whether this cluster wrote there before. If not, it is a rehearsal, or has yet to take the folder over. */
+        final boolean wasOwn;
+
+        TakenException(int generation, boolean wasOwn) {
             super(
-                    "its folder belongs to an earlier or another run of this cluster, so nothing is backed up. Unless this is a rehearsal, "
-                            + "run `hushcount admin take-over-store`");
+                    wasOwn
+                            ? MarkWait.ReplacedException.REASON
+                            : "its folder belongs to an earlier or another run of this cluster, so nothing is backed up. Unless this is a rehearsal, "
+                                    + "run `hushcount admin take-over-store`");
             this.generation = generation;
+            this.wasOwn = wasOwn;
         }
     }
 
-    private static final class ForeignException extends IOException {
-        private static final long serialVersionUID = 1;
-
-        ForeignException() {
-            super("its folder holds the backups of another cluster; name another folder in store.url");
-        }
+    /** What a cluster is to its folder. */
+    enum Standing {
+        WRITER,
+        /** It has never written there, and another run of the same cluster has. */
+        REHEARSAL,
+        /** It has written there, and another run has taken the folder over since. */
+        REPLACED
     }
 
     private final String cluster;
@@ -61,15 +70,15 @@ final class FolderClaim {
         }
     }
 
-    /** Whether this cluster is the folder's writer, or has just become it. That usually takes one request. */
-    boolean tryToHold(View view, Bucket bucket) throws IOException {
+    /** Claims the folder if that is due. It usually takes one request, and fails in another cluster's folder. */
+    Standing tryToHold(View view, Bucket bucket) throws IOException {
         try {
             if (!isHeldBy(view, bucket)) {
                 claim(bucket, view);
             }
-            return true;
-        } catch (TakenException | ForeignException e) {
-            return false;
+            return Standing.WRITER;
+        } catch (TakenException e) {
+            return e.wasOwn ? Standing.REPLACED : Standing.REHEARSAL;
         }
     }
 
@@ -78,30 +87,40 @@ final class FolderClaim {
         return isOwn(newestClaim(bucket), view);
     }
 
+    /** Writes nothing. */
+    void requireNoOtherClusterIn(Bucket bucket) throws IOException {
+        Optional<String> label = labelOf(bucket);
+        if (label.isPresent() ? !label.get().equals(cluster) : mayBeAnotherClusters(bucket)) {
+            throw new IOException("its folder holds the backups of another cluster; name another folder in store.url");
+        }
+    }
+
     /** One chore at a time, so that none takes another's first objects for a stranger's. */
     private synchronized void claim(Bucket bucket, View view) throws IOException {
-        Optional<StoreWriter> holder = newestClaim(bucket);
+        List<StoreWriter> claims = claimsIn(bucket);
+        Optional<StoreWriter> holder = claims.stream().findFirst();
         if (isOwn(holder, view)) {
             return;
         }
-        Optional<String> label = labelOf(bucket);
-        if (label.isPresent() ? !label.get().equals(cluster) : mayBeAnotherClusters(bucket)) {
-            throw new ForeignException();
-        }
+        requireNoOtherClusterIn(bucket);
         // At level 4 a cluster had no name as a writer, and went by the label.
         StoreWriter own = view.schedule().writer();
         int held = holder.map(StoreWriter::generation).orElse(0);
-        boolean isFree = holder.isEmpty() && (own == null || !hasHadWriter(bucket) || hasDayCountedBy(view, bucket));
+        boolean isFree = holder.isEmpty()
+                && (own == null
+                        || !hasHadWriter(bucket)
+                        || marks.isNewestByWriterOf(view, bucket)
+                        || hasDayCountedBy(view, bucket));
         if (!isFree && (own == null || own.generation() <= held)) {
-            throw new TakenException(held);
+            throw new TakenException(held, claims.stream().anyMatch(earlier -> isOwn(Optional.of(earlier), view)));
         }
-        if (label.isEmpty()) {
+        if (labelOf(bucket).isEmpty()) {
             writeLabel(bucket);
         }
         if (own != null) {
             bucket.put(String.format(Locale.ROOT, "%s%09d.%s", FOLDER, own.generation(), own.id()), new byte[0]);
             if (!isOwn(newestClaim(bucket), view)) {
-                throw new TakenException(own.generation());
+                throw new TakenException(own.generation(), true);
             }
         }
     }
@@ -132,12 +151,17 @@ final class FolderClaim {
                 && claim.filter(holder -> holder.id().equals(own.id())).isPresent();
     }
 
-    private static Optional<StoreWriter> newestClaim(Bucket bucket) throws IOException {
+    static Optional<StoreWriter> newestClaim(Bucket bucket) throws IOException {
+        return claimsIn(bucket).stream().findFirst();
+    }
+
+    /** The newest first. */
+    private static List<StoreWriter> claimsIn(Bucket bucket) throws IOException {
         return bucket.list(FOLDER).descendingKeySet().stream()
                 .map(NAME::matcher)
                 .filter(Matcher::matches)
                 .map(name -> new StoreWriter(name.group(2), Integer.parseInt(name.group(1))))
-                .findFirst();
+                .toList();
     }
 
     private Optional<String> labelOf(Bucket bucket) throws IOException {

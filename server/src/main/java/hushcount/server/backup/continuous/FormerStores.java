@@ -1,83 +1,120 @@
 package hushcount.server.backup.continuous;
 
-import hushcount.env.Environment;
-import hushcount.server.settings.StoreAddress;
+import hushcount.formats.Minutes;
+import hushcount.server.bucket.Bucket;
+import hushcount.server.control.orders.SettingsHistory;
+import hushcount.server.control.orders.SettingsHistory.Departure;
+import hushcount.server.control.state.ControllerState;
+import hushcount.server.control.state.ControllerState.AuditEntry;
 import hushcount.server.settings.StoreSettings;
-import hushcount.server.view.Worker;
+import hushcount.server.view.Publication;
+import hushcount.server.view.View;
 import java.io.IOException;
-import java.time.Duration;
-import java.util.Map;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Leaves the controller's file in each store that the cluster has moved away from. A cluster that is put back to before the move knows
- * only that store, and learns from the file where to go on. Every node remembers those stores, since the lead may change meanwhile.
+ * Takes leave of each store that the cluster has moved away from, as soon as that answers. Disks that are put back to before the move
+ * know only that store. So it gets the mark of a later release, which halts them, and the controller's file, which says where to go on.
+ * For one thread.
  */
-final class FormerStores implements AutoCloseable {
+final class FormerStores {
     private static final Logger LOG = LoggerFactory.getLogger(FormerStores.class);
-    private static final Duration BETWEEN_TRIES = Duration.ofSeconds(5);
 
     /** Such a store may be gone for good. */
-    private static final Duration LONGEST_TRYING = Duration.ofDays(1);
+    private static final int LONGEST_TRYING_MINUTES = 30 * Minutes.PER_DAY;
 
     interface Farewell {
-        /** Returns false if it is not for this node to write just now. */
-        boolean leaveIn(StoreAddress store) throws IOException;
+        void leaveSettingsIn(Bucket former, View view) throws IOException;
     }
 
-    private final Environment env;
+    private final @Nullable StoreSettings firstStore;
+    private final Bucket.Opener buckets;
+    private final FolderClaim claim;
+    private final ReleaseMarks marks;
     private final Farewell farewell;
-    private final Map<StoreAddress, Long> leftNanos = new ConcurrentHashMap<>();
-    private @Nullable StoreAddress present;
-    private @Nullable Worker worker;
+    private final Set<Departure> withSettings = new HashSet<>();
+    private final Set<Departure> finished = new HashSet<>();
+    private List<AuditEntry> auditRead = List.of();
+    private List<Departure> departures = List.of();
 
-    FormerStores(Environment env, Farewell farewell) {
-        this.env = env;
+    FormerStores(
+            @Nullable StoreSettings firstStore,
+            Bucket.Opener buckets,
+            FolderClaim claim,
+            ReleaseMarks marks,
+            Farewell farewell) {
+        this.firstStore = firstStore;
+        this.buckets = buckets;
+        this.claim = claim;
+        this.marks = marks;
         this.farewell = farewell;
     }
 
-    synchronized void follow(@Nullable StoreSettings store) {
-        // Settings without a store would only keep a recovery from the days that are there.
-        if (store == null) {
-            return;
+    /** For a cluster that may write. Returns false if a store has failed. */
+    boolean takeLeave(ControllerState state) {
+        if (!state.audit().equals(auditRead)) {
+            auditRead = state.audit();
+            departures = SettingsHistory.departuresIn(auditRead, firstStore);
         }
-        StoreAddress before = present;
-        present = store.address();
-        leftNanos.remove(present);
-        if (before != null && !before.equals(present)) {
-            leftNanos.put(before, env.nanoTime());
-            if (worker == null) {
-                worker = new Worker(env, "store-former", this::step);
-                worker.start();
+        StoreSettings present = state.schedule().store();
+        boolean allAnswered = true;
+        for (Departure departure : departures) {
+            if (!finished.contains(departure)
+                    && (present == null || !present.address().equals(departure.store()))
+                    && state.progress().nextMinute() - departure.minute() < LONGEST_TRYING_MINUTES) {
+                allAnswered &= tryToLeave(departure, state.view());
             }
-            worker.wake();
         }
+        return allAnswered;
     }
 
-    @Override
-    public synchronized void close() {
-        if (worker != null) {
-            worker.close();
-        }
-    }
-
-    private Duration step() {
-        leftNanos
-                .entrySet()
-                .removeIf(left -> env.nanoTime() - left.getValue() > LONGEST_TRYING.toNanos() || tell(left.getKey()));
-        return BETWEEN_TRIES;
-    }
-
-    private boolean tell(StoreAddress store) {
+    private boolean tryToLeave(Departure departure, View view) {
         try {
-            return farewell.leaveIn(store);
+            if (leave(departure, view)) {
+                finished.add(departure);
+            }
+            return true;
         } catch (IOException | CompletionException e) {
-            LOG.debug("The former store {} does not know of the move yet", store, e);
+            LOG.debug("The former store {} does not know of the move yet", departure.store(), e);
             return false;
         }
+    }
+
+    /**
+     * Returns whether nothing is left to do. A release that waited for the former store is also on the disks from before the move, so its
+     * mark shows nothing. Marks therefore follow until there is one of a minute that began after the move.
+     */
+    private boolean leave(Departure departure, View view) throws IOException {
+        Bucket former = buckets.open(departure.store());
+        int marked = marks.newestIn(former);
+        if (marked > departure.minute() || !holds(departure, former, view)) {
+            return true;
+        }
+        // Settings without a store would only keep a recovery from the days that are there.
+        if (view.schedule().store() != null && !withSettings.contains(departure)) {
+            farewell.leaveSettingsIn(former, view);
+            withSettings.add(departure);
+        }
+        Optional<Publication> newest = Optional.ofNullable(view.progress().agreed())
+                .or(() -> Optional.ofNullable(view.progress().published()))
+                .filter(release -> release.minute() > marked);
+        if (newest.isPresent()) {
+            marks.put(former, newest.get(), view);
+        }
+        return false;
+    }
+
+    /** A store may have failed before it had the claim. But a rehearsal must claim none that it knows only from a restored audit log. */
+    private boolean holds(Departure departure, Bucket former, View view) throws IOException {
+        return departure.minute() >= view.topology().origin().firstMinute()
+                ? claim.tryToHold(view, former) == FolderClaim.Standing.WRITER
+                : FolderClaim.isHeldBy(view, former);
     }
 }

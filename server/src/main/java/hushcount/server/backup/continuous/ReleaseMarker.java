@@ -1,34 +1,83 @@
 package hushcount.server.backup.continuous;
 
+import hushcount.server.backup.continuous.FolderClaim.Standing;
 import hushcount.server.bucket.Bucket;
 import hushcount.server.control.witness.MarkWait;
+import hushcount.server.settings.StoreAddress;
+import hushcount.server.view.Publication;
+import hushcount.server.view.StoreWriter;
 import hushcount.server.view.View;
 import java.io.IOException;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Leaves an agreed release's mark in the store. The release waits for that, so it takes only two round trips: one to read the claims
- * and the marks side by side, and one to write. A cluster that does not have the folder, such as a rehearsal, goes on without a mark.
+ * Leaves an agreed release's mark in the store, which the release waits for. Only a rehearsal goes on without one. It takes three round
+ * trips: to read the claims and the marks side by side, to write, and to read the claims again.
+ *
+ * <p>A writer looks for a successor after it has left its mark, and a successor looks for marks after it has left its claim. So at
+ * least one of them sees the other, and they never both publish a minute.
  */
-record ReleaseMarker(Executor threads, Bucket.Opener buckets, FolderClaim claim, ReleaseMarks marks)
-        implements MarkWait.Marker {
+final class ReleaseMarker implements MarkWait.Marker {
+    private record Tenure(StoreAddress store, @Nullable StoreWriter writer) {}
+
+    private final Executor threads;
+    private final Bucket.Opener buckets;
+    private final FolderClaim claim;
+    private final ReleaseMarks marks;
+    private volatile @Nullable Tenure knownToBeClaimed;
+
+    ReleaseMarker(Executor threads, Bucket.Opener buckets, FolderClaim claim, ReleaseMarks marks) {
+        this.threads = threads;
+        this.buckets = buckets;
+        this.claim = claim;
+        this.marks = marks;
+    }
+
     @Override
     public CompletableFuture<OptionalInt> mark(View view) {
-        CompletableFuture<Boolean> holds = inBackground(() -> claim.tryToHold(view, bucketOf(view)));
+        Tenure tenure = new Tenure(addressOf(view), view.schedule().writer());
+        boolean isClaimed = tenure.equals(knownToBeClaimed);
+        CompletableFuture<Standing> standing = inBackground(() -> claim.tryToHold(view, bucketOf(view)));
         return inBackground(() -> {
-            OptionalInt forgotten = marks.forgottenIn(bucketOf(view), view);
-            if (forgotten.isEmpty() && holds.join()) {
-                marks.put(bucketOf(view), Objects.requireNonNull(view.progress().agreed()), view);
+            if (!isClaimed && standing.join() == Standing.WRITER) {
+                knownToBeClaimed = tenure;
             }
-            return forgotten;
+            Optional<ReleaseMarks.Ahead> other =
+                    marks.newestAheadOf(view, bucketOf(view)).filter(mark -> !marks.isOfAgreedRelease(mark, view));
+            return switch (standing.join()) {
+                case WRITER -> other.isPresent() ? minuteOf(other) : leaveMark(view);
+                // The live cluster's marks run ahead of a rehearsal, and say nothing about it.
+                case REHEARSAL -> minuteOf(other.filter(mark -> ReleaseMarks.isByWriterOf(view, mark)));
+                case REPLACED -> throw new MarkWait.ReplacedException();
+            };
         });
     }
 
+    private OptionalInt leaveMark(View view) throws IOException {
+        Publication agreed = Objects.requireNonNull(view.progress().agreed());
+        marks.put(bucketOf(view), agreed, view);
+        if (claim.tryToHold(view, bucketOf(view)) != Standing.WRITER) {
+            marks.putContested(bucketOf(view), agreed);
+            throw new IOException("its folder changed hands while the mark was written");
+        }
+        return OptionalInt.empty();
+    }
+
+    private static OptionalInt minuteOf(Optional<ReleaseMarks.Ahead> mark) {
+        return mark.stream().mapToInt(ReleaseMarks.Ahead::minute).findAny();
+    }
+
+    private static StoreAddress addressOf(View view) {
+        return Objects.requireNonNull(view.schedule().store()).address();
+    }
+
     private Bucket bucketOf(View view) {
-        return buckets.open(Objects.requireNonNull(view.schedule().store()).address());
+        return buckets.open(addressOf(view));
     }
 
     private interface Request<T> {

@@ -16,7 +16,6 @@ import java.io.InputStream;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
@@ -61,27 +60,46 @@ public final class ReleaseMarks implements OutsideWitness {
         return minutes.isEmpty() ? 0 : minutes.last();
     }
 
-    /**
-     * The minute of the newest mark, if this same writer made it for a release that the view does not have. The machines were then put
-     * back. A repeat of the agreed release's own mark, as after a change of leader, shows nothing.
-     */
-    OptionalInt forgottenIn(Bucket bucket, View view) throws IOException {
+    /** A mark that the view has no published release for. */
+    record Ahead(int minute, String content) {}
+
+    Optional<Ahead> newestAheadOf(View view, Bucket bucket) throws IOException {
         int newest = newestIn(bucket);
-        if (newest < view.progress().nextMinute()) {
-            return OptionalInt.empty();
+        return newest < view.progress().nextMinute()
+                ? Optional.empty()
+                : Optional.of(new Ahead(newest, contentAt(newest, bucket)));
+    }
+
+    boolean isNewestByWriterOf(View view, Bucket bucket) throws IOException {
+        int newest = newestIn(bucket);
+        return newest > 0 && contentAt(newest, bucket).startsWith(writerOf(view));
+    }
+
+    private String contentAt(int minute, Bucket bucket) throws IOException {
+        try (InputStream mark = bucket.get(nameOf(minute))) {
+            return new String(mark.readNBytes(MOST_CONTENT_BYTES), UTF_8);
         }
-        try (InputStream mark = bucket.get(nameOf(newest))) {
-            String content = new String(mark.readNBytes(MOST_CONTENT_BYTES), UTF_8);
-            return content.startsWith(writerOf(view))
-                            && !content.equals(contentOf(
-                                    Objects.requireNonNull(view.progress().agreed()), view))
-                    ? OptionalInt.of(newest)
-                    : OptionalInt.empty();
-        }
+    }
+
+    /** Whether it is a repeat of the agreed release's own mark, as after a change of leader. One from before 6.0.0 has only its minute. */
+    boolean isOfAgreedRelease(Ahead mark, View view) {
+        Publication agreed = Objects.requireNonNull(view.progress().agreed());
+        return mark.content().isEmpty()
+                ? mark.minute() <= agreed.minute()
+                : mark.content().equals(contentOf(agreed, view));
+    }
+
+    static boolean isByWriterOf(View view, Ahead mark) {
+        return mark.content().startsWith(writerOf(view));
     }
 
     void put(Bucket bucket, Publication release, View view) throws IOException {
         bucket.put(nameOf(release.minute()), contentOf(release, view).getBytes(UTF_8));
+    }
+
+    /** For a mark that may have replaced a successor's. Nobody can take it for a repeat of their own. */
+    void putContested(Bucket bucket, Publication release) throws IOException {
+        bucket.put(nameOf(release.minute()), "contested".getBytes(UTF_8));
     }
 
     /**

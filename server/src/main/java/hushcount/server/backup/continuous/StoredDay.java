@@ -127,10 +127,24 @@ final class StoredDay {
         bucket.delete(nameOf(piece));
     }
 
-    /** Those that were not given up, and whose archive has a piece that is not listed or is known to be damaged. */
-    List<Integer> shardsLackedBy(Checkpoint closed, Set<StoredFile> damaged) throws IOException {
-        Map<Integer, StoredFile> files = soundFilesOf(closed);
-        Map<String, Long> sizes = bucket.list(folderOf(name()) + StoredFile.ARCHIVES);
+    /**
+     * Whether a restore from this folder would reach that minute of the day: a checkpoint of it or of a later one has its plan, its index
+     * and every piece. A plan alone proves nothing, since a copy of a folder gets its objects in the order of their names.
+     */
+    boolean reaches(int minute) throws IOException {
+        for (Checkpoint checkpoint : checkpoints().reversed()) {
+            if (checkpoint.minute() >= minute
+                    && shardsLackedBy(checkpoint, Set.of()).isEmpty()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Those that were not given up, and whose file has a piece that is not listed or is known to be damaged. */
+    List<Integer> shardsLackedBy(Checkpoint checkpoint, Set<StoredFile> damaged) throws IOException {
+        Map<Integer, StoredFile> files = soundFilesOf(checkpoint);
+        Map<String, Long> sizes = bucket.list(folderOf(name()) + (checkpoint.closed() ? StoredFile.ARCHIVES : ""));
         return IntStream.range(0, day.counterShards())
                 .filter(shard -> !day.givenUpShards().contains(shard))
                 .filter(shard -> {

@@ -26,6 +26,7 @@ import hushcount.server.peer.Peers;
 import hushcount.server.view.ClusterView;
 import hushcount.server.view.Placement;
 import hushcount.server.view.RealTime;
+import hushcount.server.view.RowAllowance;
 import hushcount.server.view.View;
 import hushcount.server.view.Worker;
 import java.io.IOException;
@@ -132,6 +133,12 @@ public final class ControllerLink implements ClusterView, ControllerClient, Auto
     @Override
     public long fencedVersion() {
         return fencedVersion.get();
+    }
+
+    @Override
+    public RowAllowance rowAllowance() {
+        Reporter reporting = reporter;
+        return reporting == null ? RowAllowance.UNLIMITED : reporting.rowAllowance();
     }
 
     @Override

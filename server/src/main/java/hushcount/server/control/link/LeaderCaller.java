@@ -7,6 +7,7 @@ import hushcount.server.control.orders.Protocol;
 import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
 import hushcount.server.view.Cells;
+import hushcount.server.view.RowAllowance;
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
 import java.time.Duration;
@@ -22,6 +23,9 @@ final class LeaderCaller {
     private static final Duration QUICK = Duration.ofSeconds(1);
     private static final Duration SLOW = Duration.ofSeconds(5);
     private static final Duration PATIENCE = Duration.ofMillis(2500);
+
+    /** @param term of the leader that heard the heartbeats */
+    record Heard(long term, RowAllowance allowance) {}
 
     private final Environment env;
     private final Peers peers;
@@ -49,12 +53,12 @@ final class LeaderCaller {
         }
     }
 
-    /** Returns the term of the leader that heard them. */
-    CompletableFuture<Long> report(List<byte[]> heartbeats) {
+    CompletableFuture<Heard> report(List<byte[]> heartbeats) {
         ByteWriter request = new ByteWriter();
         heartbeats.forEach(request::writeBytes);
         return call(PeerMethod.REPORT, request.toByteArray(), longestWatch().dividedBy(2), rosters.heartbeat())
-                .thenApply(answer -> new ByteReader(answer).readLong());
+                .thenApply(ByteReader::new)
+                .thenApply(answer -> new Heard(answer.readLong(), RowAllowance.readFrom(answer)));
     }
 
     /** A packed {@code ViewPatch} once there is a view newer than that one, or nothing after a heartbeat. */

@@ -2,7 +2,7 @@ package hushcount.server.control.link;
 
 import hushcount.env.Environment;
 import hushcount.env.Urgency;
-import hushcount.server.control.orders.Protocol;
+import hushcount.server.view.RowAllowance;
 import hushcount.server.view.Worker;
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
@@ -35,6 +35,7 @@ final class ReportForwarder implements AutoCloseable {
     private final Worker worker;
     private final Map<String, Held> latest = new TreeMap<>();
     private long term;
+    private volatile RowAllowance allowance = RowAllowance.UNKNOWN;
 
     ReportForwarder(Environment env, RosterKeeper rosters, LeaderCaller leader) {
         this.env = env;
@@ -70,7 +71,8 @@ final class ReportForwarder implements AutoCloseable {
             worker.wake();
         }
         return leader.isInReach()
-                ? CompletableFuture.completedFuture(Protocol.NOTHING)
+                ? CompletableFuture.completedFuture(
+                        allowance.writeTo(new ByteWriter()).toByteArray())
                 : CompletableFuture.failedFuture(new IOException("the controller's leader does not answer"));
     }
 
@@ -95,14 +97,15 @@ final class ReportForwarder implements AutoCloseable {
         if (unheard.isEmpty()) {
             return heartbeat.dividedBy(ROUNDS_PER_HEARTBEAT);
         }
-        CompletableFuture<Long> report =
+        CompletableFuture<LeaderCaller.Heard> report =
                 leader.report(unheard.stream().map(held -> held.heartbeat).toList());
         if (!LeaderCaller.succeeds(report)) {
             env.sleep(leader.pause());
             return Duration.ZERO;
         }
-        boolean newLeader = report.join() != term;
-        term = report.join();
+        boolean newLeader = report.join().term() != term;
+        term = report.join().term();
+        allowance = report.join().allowance();
         unheard.forEach(held -> held.heardInTerm = term);
         env.sleep(Reporter.BETWEEN_REPORTS);
         return newLeader ? Duration.ZERO : heartbeat.dividedBy(ROUNDS_PER_HEARTBEAT);

@@ -7,8 +7,10 @@ import hushcount.server.admin.NodeReport;
 import hushcount.server.control.reports.Heartbeat;
 import hushcount.server.control.witness.Witness;
 import hushcount.server.peer.PeerMethod;
+import hushcount.server.view.RowAllowance;
 import hushcount.server.view.View;
 import hushcount.server.view.Worker;
+import hushcount.wire.ByteReader;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -41,6 +43,7 @@ final class Reporter implements AutoCloseable {
     private final AtomicBoolean urgent = new AtomicBoolean(true);
     private final long run;
     private long serial;
+    private volatile RowAllowance rowAllowance = RowAllowance.UNLIMITED;
 
     Reporter(Environment env, RosterKeeper rosters, HeadCaller heads, LeaderCaller leader, Sources sources) {
         this.env = env;
@@ -54,6 +57,10 @@ final class Reporter implements AutoCloseable {
 
     void start() {
         worker.start();
+    }
+
+    RowAllowance rowAllowance() {
+        return rowAllowance;
     }
 
     void reportSoon() {
@@ -75,14 +82,16 @@ final class Reporter implements AutoCloseable {
         boolean fenced = seen != null && version <= sources.fencedVersion().getAsLong();
         byte[] heartbeat =
                 Json.write(new Heartbeat(report, sources.witness().minute(), version, run, ++serial, fenced));
-        CompletableFuture<?> sent = heads.inUse()
+        CompletableFuture<RowAllowance> sent = heads.inUse()
                 ? heads.call(
-                        PeerMethod.CELL_REPORT,
-                        ReportForwarder.request(report.node(), hurried, heartbeat),
-                        rosters.heartbeat(),
-                        HEDGE)
-                : leader.report(List.of(heartbeat));
+                                PeerMethod.CELL_REPORT,
+                                ReportForwarder.request(report.node(), hurried, heartbeat),
+                                rosters.heartbeat(),
+                                HEDGE)
+                        .thenApply(answer -> RowAllowance.readFrom(new ByteReader(answer)))
+                : leader.report(List.of(heartbeat)).thenApply(LeaderCaller.Heard::allowance);
         if (LeaderCaller.succeeds(sent)) {
+            rowAllowance = sent.join().or(rowAllowance);
             env.sleep(BETWEEN_REPORTS);
             return rosters.heartbeat();
         }

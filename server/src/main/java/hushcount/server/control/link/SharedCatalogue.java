@@ -17,6 +17,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the catalogue as a shared file, which the controller names once most of its nodes have it. */
@@ -61,7 +62,7 @@ public record SharedCatalogue(SharedFiles files, ControllerLink controller, Disk
     }
 
     @Override
-    public void store(String operator, @Nullable Instant restoredFrom, @Nullable Ticket ticket, Draft draft)
+    public void store(String operator, @Nullable Instant restoredFrom, Supplier<@Nullable Ticket> ticket, Draft draft)
             throws IOException {
         Path path = files.draft();
         try {
@@ -74,7 +75,7 @@ public record SharedCatalogue(SharedFiles files, ControllerLink controller, Disk
             String id = files.add(path);
             copyToController(id, SharedFiles.Need.READS);
             controller
-                    .store(new Protocol.NewCatalogue(operator, id, restoredFrom, ticket, expectsNoEditions))
+                    .store(new Protocol.NewCatalogue(operator, id, restoredFrom, ticket.get(), expectsNoEditions))
                     .join();
             // This node must read the new one from its answer on.
             controller.freshView().join();

@@ -122,7 +122,7 @@ public record Administration(
             Imports imports = new Imports(state);
             return order.shardsAreIn()
                     ? imports.close(backup.day(), order.importVersion())
-                    : imports.stage(backup.day());
+                    : imports.stage(backup.day(), order.importVersion());
         }
         String day = Minutes.formatDay(backup.day().number());
         if (order.shardsAreIn() && backup.longerIn(state.schedule()).isPresent()) {
@@ -184,10 +184,13 @@ public record Administration(
                         backup.revokedCertificatesIn(next)));
     }
 
-    /** Whether the authority's key stands in for this operator's token. */
+    /** Whether the authority's key stands in for this operator's token, in a cluster that waits to be restored. */
     public boolean isOwnerWithoutToken(String operator) {
-        return state.progress().holds(Progress.Hold.UNCLAIMED)
-                && operator.equals(OwnersProof.SENDER)
+        return state.progress().holds(Progress.Hold.UNCLAIMED) && isOwner(operator);
+    }
+
+    boolean isOwner(String operator) {
+        return operator.equals(OwnersProof.SENDER)
                 && tokens().noneMatch(token -> token.name().equals(operator));
     }
 
@@ -530,7 +533,7 @@ public record Administration(
                 Instant.ofEpochMilli(Math.max(nowMillis, old.settingsChanged().toEpochMilli() + 1));
         // Even the same settings are dated anew, so that no older backup outranks this order.
         ControllerState next = state.with(old.with(settings, changed));
-        String action = "apply-config " + Json.MAPPER.writeValueAsString(settings);
+        String action = SettingsHistory.applying(settings);
         return new Decision(next, settings.equals(old.settings()) ? null : action, configuration(next));
     }
 

@@ -32,23 +32,23 @@ public final class Auditing {
 
     public static Decision decide(Administration admin, AdminRequest request) {
         Decision decision = admin.decide(request);
-        return request instanceof AdminRequest.CreateToken
-                        || request instanceof AdminRequest.ApplyConfig
-                        || request instanceof AdminRequest.AddNode
-                        || request instanceof AdminRequest.BeginMaintenance
-                ? rationed(admin, decision)
-                : decision;
+        return switch (request) {
+            case AdminRequest.CreateToken _,
+                    AdminRequest.ApplyConfig _,
+                    AdminRequest.AddNode _,
+                    AdminRequest.BeginMaintenance _,
+                    AdminRequest.AddIncident _,
+                    AdminRequest.RemoveIncident _ -> rationed(admin, decision);
+            default -> withoutRepeatInFullLog(admin, decision);
+        };
     }
 
     /** For an order that can be repeated without end, and so could push earlier ones out of the log. */
     public static Decision rationed(Administration admin, Decision decision) {
-        Instant since = Instant.ofEpochMilli(admin.nowMillis()).minus(KEPT_AT_LEAST);
-        List<AuditEntry> recent = admin.state().audit().stream()
-                .filter(entry -> entry.time().isAfter(since))
-                .toList();
+        List<AuditEntry> recent = recentEntries(admin);
         if (decision.action() != null
                 && decision.next().version() != admin.state().version()
-                && (recent.size() >= MOST_RECENT_ENTRIES || Json.write(recent).length >= MOST_RECENT_BYTES)) {
+                && isFull(recent)) {
             throw new Refusal(
                     409,
                     "There were " + recent.size()
@@ -56,6 +56,28 @@ public final class Auditing {
                             + " made them with `hushcount admin audit`. Revoking, draining and the ways out still work.");
         }
         return decision;
+    }
+
+    /** Any other order must work during a flood too. Some can be repeated without end, so a full log keeps only their first entry. */
+    private static Decision withoutRepeatInFullLog(Administration admin, Decision decision) {
+        if (decision.action() == null) {
+            return decision;
+        }
+        List<AuditEntry> recent = recentEntries(admin);
+        return recent.stream().anyMatch(entry -> entry.action().equals(decision.action())) && isFull(recent)
+                ? new Decision(decision.next(), null, decision.answer())
+                : decision;
+    }
+
+    private static List<AuditEntry> recentEntries(Administration admin) {
+        Instant since = Instant.ofEpochMilli(admin.nowMillis()).minus(KEPT_AT_LEAST);
+        return admin.state().audit().stream()
+                .filter(entry -> entry.time().isAfter(since))
+                .toList();
+    }
+
+    private static boolean isFull(List<AuditEntry> recent) {
+        return recent.size() >= MOST_RECENT_ENTRIES || Json.write(recent).length >= MOST_RECENT_BYTES;
     }
 
     /** The newest entries, as far as a backup has room. */

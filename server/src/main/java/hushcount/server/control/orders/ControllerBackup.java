@@ -113,7 +113,7 @@ public record ControllerBackup(
      * @param spared a token that stays for now, even if it was revoked
      */
     ControllerState restoreInto(ControllerState state, long nowMillis, @Nullable Token spared) {
-        ControllerState next = state.withAudit(state.unaudited(audit));
+        ControllerState next = new Incidents(state).restore(incidents, audit).withAudit(state.unaudited(audit));
         Policy policy =
                 withReturnedNodesRevoked(mergedPolicy(state), state.topology().roster());
         if (!policy.equals(state.policy()) || !next.audit().equals(state.audit())) {
@@ -130,7 +130,6 @@ public record ControllerBackup(
                 .map(next::with)
                 .orElse(next);
         next = ExpiryGuard.afterRestoring(taken, withJoinSecretsRetired(withEarlierDaysInDoubt(next)), nowMillis);
-        next = new Incidents(next).restore(incidents);
         Progress claimed = state.progress().without(Progress.Hold.UNCLAIMED);
         boolean settingsReturn = !policy.settings().equals(state.policy().settings());
         boolean ranToday = state.progress().holds(Progress.Hold.UNBEGUN)
@@ -193,17 +192,18 @@ public record ControllerBackup(
                 .filter(node -> state.topology().roster().node(node).isEmpty());
         Policy merged = old.withRemoved(
                 Stream.concat(old.removed().stream(), stillGone).distinct().toList());
-        // The store may have the only copy of days that the backup's cluster had fetched back.
-        Settings restored =
-                settings.store() == null && state.schedule().days().stream().anyMatch(Day::offloaded)
-                        ? settings.withStore(old.settings().store())
-                        : settings;
         if (!settingsChanged.isAfter(old.settingsChanged())) {
             return merged;
         }
+        Settings amended = SettingsHistory.amendedSince(this, state);
+        // The store may have the only copy of days that the backup's cluster had fetched back.
+        Settings restored =
+                amended.store() == null && state.schedule().days().stream().anyMatch(Day::offloaded)
+                        ? amended.withStore(old.settings().store())
+                        : amended;
         Policy newer = merged.with(
                 restored.withLateness(state.topology().roster().level().admitted(restored.lateness())),
-                settingsChanged);
+                amended.equals(settings) ? settingsChanged : settingsChanged.plusMillis(1));
         FormerRetention former = Objects.requireNonNullElse(formerRetention, Retention.unknownBefore(settingsChanged));
         return former.equals(FormerRetention.NONE) ? newer : newer.with(former);
     }

@@ -11,6 +11,7 @@ import hushcount.server.control.state.Receipt;
 import hushcount.server.identity.Sha256;
 import hushcount.server.view.View;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  *       conditions met. Only "ask again" leaves none.
  * </ol>
  *
- * @param order the whole message, with the ticket
+ * @param order what all its copies have in common, with the ticket
  */
 public record OrderEnvelope(Object order, @Nullable Ticket ticket, Optional<String> subject, int lifeInReleases) {
     private static final int USUAL_LIFE_IN_RELEASES = 15;
@@ -34,10 +35,12 @@ public record OrderEnvelope(Object order, @Nullable Ticket ticket, Optional<Stri
         return new OrderEnvelope(order, order.ticket(), order.request().subject(), USUAL_LIFE_IN_RELEASES);
     }
 
-    /** An upload may take hours. A restored catalogue needs no ticket, since it has its own date. */
+    /** An upload may take hours. A restored catalogue needs no ticket, since it has its own date. A repeated update is
+     * worked out anew, and may lead to another file, so only its ticket names it: see {@link Ticket#forContent}. */
     public static OrderEnvelope of(Protocol.NewCatalogue order) {
         Optional<String> subject = order.restoredFrom() == null ? Optional.of("catalogue") : Optional.empty();
-        return new OrderEnvelope(order, order.ticket(), subject, Minutes.PER_DAY);
+        return new OrderEnvelope(
+                Arrays.asList(order.operator(), order.ticket()), order.ticket(), subject, Minutes.PER_DAY);
     }
 
     public Ruling open(Administration admin, Function<Administration, Decision> decider) {

@@ -12,6 +12,7 @@ import hushcount.server.settings.StoreAddress;
 import hushcount.server.settings.StoreSettings;
 import hushcount.server.view.Day;
 import hushcount.server.view.LostDays;
+import hushcount.server.view.Progress;
 import hushcount.server.view.Schedule;
 import hushcount.server.view.StoreWriter;
 import java.util.List;
@@ -26,6 +27,10 @@ import java.util.stream.Stream;
 
 /** Decides what concerns the object store. The methods throw {@link Refusal}. */
 public record StoreOrders(ControllerState state, NodeReports nodeReports) {
+    public static final String IF_THE_STORE_IS_GONE =
+            "If the present store is gone for good, restore a backup. Failing that, apply settings that still name it but lack"
+                    + " store.local_days, wait until `hushcount status` names the missing days, run `hushcount admin give-up-days`, and then change the store.";
+
     /** A claim's name has nine digits for it. */
     private static final int LAST_GENERATION = 999_999_999;
 
@@ -45,13 +50,34 @@ public record StoreOrders(ControllerState state, NodeReports nodeReports) {
         if (from < 0 || from >= LAST_GENERATION) {
             throw new Refusal(400, "from must be the other_store_writer of the status.");
         }
-        if (own == null || state.schedule().store() == null || state.progress().halted()) {
+        Progress resumed = state.progress().without(Progress.Hold.REPLACED);
+        if (own == null || state.schedule().store() == null || resumed.halted()) {
             throw new Refusal(409, "Only a cluster that has a store and is not halted can take a folder over.");
         }
         return new Decision(
-                own.generation() > from ? state : state.with(state.schedule().withWriter(own.withGeneration(from + 1))),
+                own.generation() > from
+                        ? state
+                        : state.with(state.schedule().withWriter(own.withGeneration(from + 1)))
+                                .with(resumed),
                 "take-over-store",
                 Map.of("taken_over", true));
+    }
+
+    /** So that it acknowledges no event that it cannot publish. 6.0.0 cannot read the hold, so until the upgrade ends only releases wait. */
+    public Optional<ControllerState> haltAsReplaced() {
+        return state.topology().roster().level().admitsRelease6()
+                ? Optional.empty()
+                : Optional.of(state.with(state.progress().with(Progress.Hold.REPLACED)));
+    }
+
+    /** For a {@code give-up-days} that finds nothing to give up while the store fails, which must not pass for a success. */
+    public void requireNoDayIsOffloaded() {
+        if (archivedDays().stream().anyMatch(Day::offloaded)) {
+            throw new Refusal(
+                    409,
+                    "Nothing is given up, since the nodes do not miss the days that only the object store has. "
+                            + IF_THE_STORE_IS_GONE);
+        }
     }
 
     /** Ends a day with the backup's last release. The later minutes stay in doubt, since another backup may have them. */
@@ -133,7 +159,8 @@ public record StoreOrders(ControllerState state, NodeReports nodeReports) {
         if (archivedDays().stream().anyMatch(Day::offloaded)) {
             throw new Refusal(
                     409,
-                    "Only the object store has the older days. Take store.local_days out first, and wait until `hushcount status` shows no problem.");
+                    "Only the object store has the older days. Take store.local_days out first, and wait until `hushcount status` shows no problem. "
+                            + IF_THE_STORE_IS_GONE);
         }
         List<Day> lacked = daysThatTheNodesLack();
         if (!lacked.isEmpty()) {

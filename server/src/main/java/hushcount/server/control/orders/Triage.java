@@ -33,6 +33,9 @@ record Triage(ControllerState state, NodeReports nodeReports, boolean overdue) {
 
     private Kind kindOfHalt() {
         Progress progress = state.progress();
+        if (progress.isHaltedOnlyBy(Hold.REPLACED)) {
+            return Kind.REPLACED;
+        }
         if (progress.holds(Hold.UNCLAIMED)) {
             return progress.rolledBack() ? Kind.EMPTIED : Kind.UNCLAIMED;
         }

@@ -121,7 +121,10 @@ public final class Planner {
 
     private Optional<ControllerState> plan(List<String> controllerMembers) {
         Topology old = state.topology();
-        List<LedgerShard> ledgers = new SharedFileCopies(state, nodeReports).withoutHastyMoves(ledgers());
+        List<LedgerShard> ledgers = new SharedFileCopies(state, nodeReports)
+                .withoutHastyMoves(ledgers()).stream()
+                        .map(this::awayFromWrittenOffCopies)
+                        .toList();
         List<Placement> counters = new CounterPlanner(state, nodeReports, pool).next();
         Placement controller = controller(controllerMembers);
         Policy policy = state.policy();
@@ -147,6 +150,22 @@ public final class Planner {
         return Optional.of(
                 state.with(new Topology(old.version() + 1, roster, old.origin(), ledgers, counters, old.tokens()))
                         .with(remaining));
+    }
+
+    /**
+     * A node that returns after {@code declare-lost} runs its old copy until it has heard of the order. If the survivor's group took it in
+     * before that, the copy would mix two histories. So the move waits until the node no longer reports one.
+     */
+    private LedgerShard awayFromWrittenOffCopies(LedgerShard planned) {
+        return state.topology()
+                .ledger(planned.id())
+                .filter(present -> present.lastRescue() != 0)
+                .map(LedgerShard::placement)
+                .filter(present -> planned.placement().arriving().stream()
+                        .anyMatch(node -> !present.heldBy(node)
+                                && nodeReports.ledger(node, planned.id()).isPresent()))
+                .map(planned::with)
+                .orElse(planned);
     }
 
     /** No load is counted for it, so it is balanced only to spread over the zones. */

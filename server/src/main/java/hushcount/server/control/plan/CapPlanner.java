@@ -72,7 +72,10 @@ public final class CapPlanner {
                     LOG.warn("The activity of {} cannot be read, so its caps stay", Minutes.formatDay(day.number()));
                 }
             }
-            boolean whole = Minutes.ofDay(day.firstMinute()) <= CapChooser.LATEST_START_OF_WHOLE_DAY;
+            // Producers are often connected days after the cluster is made, while its caps are still a guess.
+            boolean whole = ranInMorning(day)
+                    && (capsOf(day).largestRise() == 1
+                            || measured().filter(MeasuredDay::beganEarly).isPresent());
             yesterday = new Yesterday(capsOf(day), day.plan().calibration().rises(), activity, whole);
         }
         patience.noteUnplanned(Calendar.firstUnfrozenDay(state), nowMillis);
@@ -82,16 +85,22 @@ public final class CapPlanner {
     /** Null until the counters have answered. */
     private @Nullable Activity lookUp(ControllerState state, View.Published published) {
         if ((asked == null || asked.isCompletedExceptionally()) && patience.takeTry()) {
-            int[] minute = {PlanPatience.releaseOf(published.day().number())};
+            int last = PlanPatience.releaseOf(published.day().number());
+            int[] minutes = ranInMorning(published.day())
+                    ? new int[] {Minutes.firstOf(published.day().number()) + CapChooser.MORNING, last}
+                    : new int[] {last};
             asked = counters.lookUp(
                             state.topology(),
                             published,
                             MeasuredDay.keys(
                                     published.day().plan().calibration().parameters()),
-                            minute)
+                            minutes)
                     .thenApply(keys -> MeasuredDay.published(
                             published.day().plan().calibration(),
-                            keys.stream().map(key -> key.count(0)).toList()));
+                            keys.stream()
+                                    .map(key -> key.count(minutes.length - 1))
+                                    .toList(),
+                            keys.getFirst().count(0)));
         }
         return measured().map(MeasuredDay::activity).orElse(null);
     }
@@ -116,6 +125,10 @@ public final class CapPlanner {
         return new CapChooser.Memory(
                 new MemoryShares(smallest).plannedForListeners() * holders.size(),
                 (day, points) -> ListenerSize.inMemory(day, (int) Math.ceil(points * eventsPerPoint)));
+    }
+
+    private static boolean ranInMorning(Day day) {
+        return Minutes.ofDay(day.firstMinute()) <= CapChooser.LATEST_START_OF_WHOLE_DAY;
     }
 
     private static Caps capsOf(Day day) {

@@ -5,6 +5,7 @@ import hushcount.privacy.Calibration;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.Tallies;
 import hushcount.privacy.TallyRule;
+import hushcount.privacy.adaptive.CapChooser;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -15,7 +16,7 @@ import java.util.stream.Stream;
  *
  * @param eventsPerPoint a high estimate; 1 if the day cannot tell
  */
-record MeasuredDay(Activity activity, double eventsPerPoint) {
+record MeasuredDay(Activity activity, double eventsPerPoint, boolean beganEarly) {
     private static final double HIDDEN_STDDEVS = 3;
 
     /** The activity's levels, and then the counted tallies of ordinary and of preferred keys. */
@@ -28,12 +29,13 @@ record MeasuredDay(Activity activity, double eventsPerPoint) {
     }
 
     /** From the published values of those keys at {@link Activity#MINUTE}. */
-    static MeasuredDay published(Calibration calibration, List<Long> values) {
+    static MeasuredDay published(Calibration calibration, List<Long> values, long listenersInMorning) {
         Parameters day = calibration.parameters();
         Activity activity = Activity.published(calibration, values.subList(0, Activity.LEVELS));
+        boolean beganEarly = CapChooser.beganEarly(listenersInMorning, activity);
         List<Long> tallies = values.subList(Activity.LEVELS, values.size());
         if (tallies.isEmpty()) {
-            return new MeasuredDay(activity, 1);
+            return new MeasuredDay(activity, 1, beganEarly);
         }
         double hidden = HIDDEN_STDDEVS * calibration.stddev(Tallies.ALL_COUNTED, Activity.MINUTE);
         double sampled = tallies.stream()
@@ -41,6 +43,6 @@ record MeasuredDay(Activity activity, double eventsPerPoint) {
                 .sum();
         double events = sampled * new TallyRule(day, 0).stride(TallyRule.COUNTED_TIER);
         double points = activity.demandBetween(0, day.caps().unpriced().points());
-        return new MeasuredDay(activity, events < points ? events / points : 1);
+        return new MeasuredDay(activity, events < points ? events / points : 1, beganEarly);
     }
 }

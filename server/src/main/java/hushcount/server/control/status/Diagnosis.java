@@ -61,6 +61,9 @@ public record Diagnosis(ControllerState state, NodeReports nodeReports) {
     public Withheld withheld(OptionalLong replacedSeed) {
         Progress progress = state.progress();
         int minute = progress.nextMinute();
+        if (progress.isHaltedOnlyBy(Progress.Hold.REPLACED)) {
+            return withheldAsReplaced();
+        }
         boolean unclaimed = progress.holds(Progress.Hold.UNCLAIMED);
         if (unclaimed && !progress.rolledBack()) {
             return withheld(
@@ -192,6 +195,13 @@ public record Diagnosis(ControllerState state, NodeReports nodeReports) {
                         List.of(),
                         "They do that by themselves. If this lasts, see the problems listed, and check the links between those nodes.");
         };
+    }
+
+    public Withheld withheldAsReplaced() {
+        return withheld(
+                "This cluster has been replaced: another run of it has taken the store's folder over. Both would publish the same minutes, under two budgets.",
+                List.of(),
+                "Stop these nodes, and send producers and readers to the successor. Only if that takeover was a mistake, stop the other cluster and run `hushcount admin take-over-store` here.");
     }
 
     public Withheld withheldForStore(String failure) {

@@ -7,6 +7,7 @@ import hushcount.server.settings.StoreSettings;
 import hushcount.server.view.Publication;
 import hushcount.server.view.StoreWriter;
 import hushcount.server.view.View;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -24,9 +25,19 @@ public final class MarkWait {
     public interface Marker {
         /**
          * Marks the view's agreed release, unless the store has the mark of one that the view has forgotten. It then gives that one's
-         * minute. It must not block.
+         * minute. It must not block, and fails with {@link ReplacedException} in a cluster that must publish no more.
          */
         CompletableFuture<OptionalInt> mark(View view);
+    }
+
+    public static final class ReplacedException extends IOException {
+        public static final String REASON =
+                "another run of this cluster has taken its folder over, so this one must stop";
+        private static final long serialVersionUID = 1;
+
+        public ReplacedException() {
+            super(REASON);
+        }
     }
 
     private record Mark(StoreAddress store, StoreWriter writer, Publication release) {}
@@ -35,6 +46,10 @@ public final class MarkWait {
         boolean isAnswered() {
             return outcome.state() == Future.State.SUCCESS;
         }
+
+        boolean showsSuccessor() {
+            return outcome.state() == Future.State.FAILED && outcome.exceptionNow() instanceof ReplacedException;
+        }
     }
 
     private final Clock clock;
@@ -42,6 +57,7 @@ public final class MarkWait {
     private @Nullable Try last;
     private String lastFailure = "";
     private boolean isExcused;
+    private @Nullable Mark refusedAsReplaced;
 
     public MarkWait(Clock clock, Marker marker) {
         this.clock = clock;
@@ -53,6 +69,10 @@ public final class MarkWait {
         if (last != null && last.isAnswered()) {
             isExcused = false;
             lastFailure = "";
+            refusedAsReplaced = null;
+        } else if (last != null && last.showsSuccessor()) {
+            isExcused = false;
+            refusedAsReplaced = last.mark();
         }
         Optional<Mark> due = markFor(view);
         if (due.isEmpty()) {
@@ -73,6 +93,16 @@ public final class MarkWait {
                 || isExcused
                 || answerFor(view).filter(OptionalInt::isEmpty).isPresent();
         return mayGoOn ? Optional.empty() : Optional.of(lastFailure.isEmpty() ? "it has not answered" : lastFailure);
+    }
+
+    /** Whether the store has said that the view's writer has a successor. A takeover changes the writer, and so ends this. */
+    public boolean isReplaced(View view) {
+        Mark refused = refusedAsReplaced;
+        return refused != null
+                && markFor(view)
+                        .filter(due -> due.store().equals(refused.store())
+                                && due.writer().equals(refused.writer()))
+                        .isPresent();
     }
 
     /** The operator's word that releases may go without marks. It holds until the store answers again, or this leader's term ends. */

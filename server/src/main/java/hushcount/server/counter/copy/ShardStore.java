@@ -20,6 +20,7 @@ import hushcount.server.counter.tally.History;
 import hushcount.server.counter.tally.Plan;
 import hushcount.server.counter.tally.Position;
 import hushcount.server.store.Directories;
+import hushcount.server.store.DiskGuard;
 import hushcount.server.store.UnreadableFileException;
 import hushcount.server.view.Day;
 import hushcount.server.view.Publication;
@@ -64,6 +65,7 @@ public final class ShardStore implements AutoCloseable {
     private final Semaphore restoring;
     private final UnusedLogs unusedLogs;
     private final Pages pages;
+    private final DiskGuard disk;
     final Journal journal;
     private final OpenArchives openArchives;
     private final NavigableMap<Integer, LiveDay> live = new ConcurrentSkipListMap<>();
@@ -89,6 +91,7 @@ public final class ShardStore implements AutoCloseable {
             Path root,
             KeyHasher hasher,
             Pages pages,
+            DiskGuard disk,
             Journal journal,
             OpenArchives openArchives,
             Semaphore restoring,
@@ -101,6 +104,7 @@ public final class ShardStore implements AutoCloseable {
         this.directory = new ShardDirectory(root);
         this.hasher = hasher;
         this.pages = pages;
+        this.disk = disk;
         this.journal = journal;
         this.openArchives = openArchives;
         directory.deleteScratch();
@@ -387,7 +391,7 @@ public final class ShardStore implements AutoCloseable {
     }
 
     private Stream<Publication> closings(View view) {
-        return view.schedule().days().reversed().stream()
+        return Stream.concat(view.schedule().days().reversed().stream(), view.importableDays().pinned().stream())
                 .filter(day -> !closed && shard < day.counterShards() && !day.offloaded())
                 .filter(day -> day.number() >= view.schedule().firstRetainedDay())
                 .flatMap(day -> Stream.ofNullable(day.closing()));
@@ -426,7 +430,7 @@ public final class ShardStore implements AutoCloseable {
                 clock,
                 journal,
                 new DayTally(identity, plan, hasher, pages, firstMinute, position),
-                new DayLog(directory.log(day)));
+                new DayLog(directory.log(day), disk));
         live.put(day, begun);
         return begun;
     }
@@ -438,14 +442,14 @@ public final class ShardStore implements AutoCloseable {
      */
     synchronized Optional<Commit> load(View view, int day) throws IOException {
         requireOpen();
-        DayLog log = new DayLog(directory.log(day));
+        DayLog log = new DayLog(directory.log(day), disk);
         LiveDay loaded = null;
         try {
             recoverIfPresent(log);
             DayContents contents = log.contents();
             if (contents != null && unusedLogs.spareUnreadEnd(requireOwn(contents, day), view)) {
                 log.close();
-                log = new DayLog(directory.log(day));
+                log = new DayLog(directory.log(day), disk);
                 log.recover();
                 contents = log.contents();
             }

@@ -7,6 +7,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import hushcount.server.counter.file.Section.Kind;
 import hushcount.server.store.DamagedFileException;
 import hushcount.server.store.Directories;
+import hushcount.server.store.DiskGuard;
 import hushcount.server.store.DiskReads;
 import hushcount.server.store.FileChannels;
 import hushcount.server.store.MappedFiles;
@@ -43,12 +44,19 @@ public final class DayLog implements AutoCloseable {
     private static final int MAPPING_GROWTH = 8;
 
     private final Path path;
+    private final DiskGuard disk;
     private final Arena arena = Arena.ofShared();
     private MemorySegment mapping = MemorySegment.NULL;
     private volatile @Nullable DayContents contents;
 
     /** An empty log, whose first checkpoint replaces any file at the path. */
     public DayLog(Path path) {
+        this(path, DiskGuard.none());
+    }
+
+    /** The same, on a disk that it shares. */
+    public DayLog(Path path, DiskGuard disk) {
+        this.disk = disk;
         this.path = path;
     }
 
@@ -123,6 +131,21 @@ public final class DayLog implements AutoCloseable {
     /** Merges the spans that end by the minute {@code mergedThrough}. */
     private DayContents append(Checkpoint checkpoint, int mergedThrough) throws IOException {
         DayContents before = contents;
+        List<List<Section>> runs =
+                runsToWrite(before == null ? List.of() : before.sections(Kind.RUN), checkpoint, mergedThrough);
+        // A merged run is hardly longer than its parts together.
+        long mostBytes = Stream.of(
+                        Stream.of(checkpoint.keys()),
+                        runs.stream().flatMap(List::stream),
+                        checkpoint.sections().stream().filter(section -> section.kind() != Kind.RUN))
+                .flatMap(sections -> sections)
+                .mapToLong(section -> section.content().byteSize())
+                .sum();
+        return disk.writeAboveFloor(mostBytes, () -> write(checkpoint, runs));
+    }
+
+    private DayContents write(Checkpoint checkpoint, List<List<Section>> runs) throws IOException {
+        DayContents before = contents;
         long start = before == null ? 0 : before.file().byteSize();
         if (before == null) {
             Directories.create(Objects.requireNonNull(path.getParent()));
@@ -140,7 +163,9 @@ public final class DayLog implements AutoCloseable {
             }
             SectionWriter writer = new SectionWriter(channel, start);
             writer.write(checkpoint.keys());
-            writeRuns(writer, before == null ? List.of() : before.sections(Kind.RUN), checkpoint, mergedThrough);
+            for (List<Section> group : runs) {
+                writeAsOne(writer, group);
+            }
             writer.join(ofKind(checkpoint, Kind.LISTINGS).toList());
             writer.join(ofKind(checkpoint, Kind.CANDIDATES).toList());
             writer.write(checkpoint.commit().toSection());
@@ -180,9 +205,9 @@ public final class DayLog implements AutoCloseable {
         arena.close();
     }
 
-    /** Writes the new runs, merged with each other and with saved ones wherever a span is now complete. */
-    private static void writeRuns(SectionWriter writer, List<Section> saved, Checkpoint checkpoint, int mergedThrough)
-            throws IOException {
+    /** The new runs, grouped with each other and with saved ones wherever a span is now complete. */
+    private static List<List<Section>> runsToWrite(List<Section> saved, Checkpoint checkpoint, int mergedThrough) {
+        List<List<Section>> groups = new ArrayList<>();
         List<Section> runs = new ArrayList<>(saved);
         ofKind(checkpoint, Kind.RUN).forEach(runs::add);
         for (int from = 0, to; from < runs.size(); from = to) {
@@ -195,13 +220,20 @@ public final class DayLog implements AutoCloseable {
             while (to < runs.size() && runs.get(to).first() / span == minute / span) {
                 to++;
             }
-            List<Section> group = runs.subList(from, to);
-            int last = group.getLast().last();
-            if (group.size() > 1) {
-                writer.write(Kind.RUN, minute, last, sink -> RunMerge.write(group, minute, last, sink));
-            } else if (from >= saved.size()) {
-                writer.write(group.getFirst());
+            if (to - from > 1 || from >= saved.size()) {
+                groups.add(runs.subList(from, to));
             }
+        }
+        return groups;
+    }
+
+    private static void writeAsOne(SectionWriter writer, List<Section> runs) throws IOException {
+        int first = runs.getFirst().first();
+        int last = runs.getLast().last();
+        if (runs.size() > 1) {
+            writer.write(Kind.RUN, first, last, sink -> RunMerge.write(runs, first, last, sink));
+        } else {
+            writer.write(runs.getFirst());
         }
     }
 

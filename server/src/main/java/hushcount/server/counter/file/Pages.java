@@ -1,7 +1,10 @@
 package hushcount.server.counter.file;
 
+import hushcount.server.store.DiskGuard;
 import hushcount.server.store.HugePages;
 import hushcount.server.store.MemoryShares;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
 import java.util.BitSet;
@@ -22,6 +25,7 @@ public final class Pages {
     private static final int FILE_REGION_BYTES = 8 << 20;
 
     private final Path directory;
+    private final DiskGuard disk;
     private final MemoryShares shares;
     /** The regions that have a free page. The oldest is filled first, so that gaps close before memory grows. */
     private final SequencedSet<Region> memoryWithRoom = new LinkedHashSet<>();
@@ -121,6 +125,12 @@ public final class Pages {
 
     /** Scratch files go in the directory, and have no name once they are open. */
     public Pages(Path directory, long machineBytes) {
+        this(directory, machineBytes, DiskGuard.none());
+    }
+
+    /** The same, on a disk that it shares. */
+    public Pages(Path directory, long machineBytes, DiskGuard disk) {
+        this.disk = disk;
         this.directory = directory;
         this.shares = new MemoryShares(machineBytes);
     }
@@ -176,7 +186,11 @@ public final class Pages {
 
         /** A file apart from the lease's pages, which the caller closes. */
         public ScratchFile scratchFile(long bytes) {
-            return new ScratchFile(directory, bytes);
+            try {
+                return disk.writeAboveFloor(bytes, () -> new ScratchFile(directory, bytes));
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
         }
 
         public boolean hasFilePages() {

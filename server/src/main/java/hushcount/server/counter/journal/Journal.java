@@ -7,6 +7,7 @@ import hushcount.server.counter.file.Checkpoint;
 import hushcount.server.counter.file.DamageException;
 import hushcount.server.counter.file.DayContents;
 import hushcount.server.store.Directories;
+import hushcount.server.store.HeapShares;
 import hushcount.server.view.Worker;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -31,9 +32,6 @@ public final class Journal implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Journal.class);
     private static final Duration BETWEEN_WRITES = Duration.ofMillis(250);
 
-    /** Entries that wait for the disk may take this part of the heap. */
-    private static final int HEAP_DIVISOR = 32;
-
     private final Path folder;
     private final int leastBytes;
     private final long mostWaitingBytes;
@@ -49,7 +47,7 @@ public final class Journal implements AutoCloseable {
     public Journal(Environment env, Path folder, int leastBytes) {
         this.folder = folder;
         this.leastBytes = leastBytes;
-        mostWaitingBytes = env.maxHeapBytes() / HEAP_DIVISOR;
+        mostWaitingBytes = new HeapShares(env.maxHeapBytes()).unwrittenJournal();
         writer = new Worker(env, "counter-journal", Urgency.VERDICT, this::writeWaiting);
         writer.start();
     }

@@ -15,6 +15,7 @@ import hushcount.server.counter.serve.ReadRequest.Part;
 import hushcount.server.counter.tally.History;
 import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
+import hushcount.server.store.HeapShares;
 import hushcount.server.view.ClusterView;
 import hushcount.server.view.View;
 import hushcount.wire.ByteReader;
@@ -65,7 +66,7 @@ public final class ReadServer implements AutoCloseable {
             RemoteDays remoteDays) {
         this.remoteDays = remoteDays;
         this.env = env;
-        releases = new ShardReleases(env.maxHeapBytes() / 8, hasher);
+        releases = new ShardReleases(new HeapShares(env.maxHeapBytes()).cachedReleases(), hasher);
         int threads = Math.clamp(env.processors() / 2, 1, 8);
         smallThreads = env.pool("counter-read", Urgency.RELEASE, threads);
         largeThreads = env.pool("counter-bulk-read", Urgency.VERDICT, threads);

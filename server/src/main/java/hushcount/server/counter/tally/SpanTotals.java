@@ -1,5 +1,6 @@
 package hushcount.server.counter.tally;
 
+import hushcount.server.store.HeapShares;
 import java.util.LinkedHashMap;
 
 /**
@@ -8,7 +9,7 @@ import java.util.LinkedHashMap;
  * A second one keeps the published counts that estimates read.
  */
 public final class SpanTotals {
-    private static final long MOST_BYTES = Runtime.getRuntime().maxMemory() / 32;
+    private static final long MOST_BYTES = new HeapShares(Runtime.getRuntime().maxMemory()).cachedSpanTotals();
     private static final long ENTRY_BYTES = 128;
 
     private final LinkedHashMap<Record, long[]> recent = new LinkedHashMap<>(16, 0.75f, true);

@@ -14,18 +14,18 @@ public final class Commit {
     final Standing standing;
     /** A copy for the leader to go on with. Only the opening of an epoch has one. */
     final @Nullable Fence fence;
-    /** The bytes that are left for rows of later minutes. */
-    final long roomAhead;
+    /** What the rows of later minutes take. */
+    final long bytesAhead;
 
     final Reading reading;
 
     private int users = 1;
 
-    Commit(Position position, Standing standing, @Nullable Fence fence, long roomAhead, Reading reading) {
+    Commit(Position position, Standing standing, @Nullable Fence fence, long bytesAhead, Reading reading) {
         this.position = position;
         this.standing = standing;
         this.fence = fence;
-        this.roomAhead = roomAhead;
+        this.bytesAhead = bytesAhead;
         this.reading = reading;
     }
 

@@ -75,7 +75,7 @@ public final class Committed extends ShardState {
     /** This state for {@link Judging}, which closes the reading. That must show exactly the effects applied so far. */
     public Commit commit(Reading reading) {
         return new Commit(
-                position, standing, position.opensEpoch() ? fence.copy() : null, outflow.roomAhead(), reading);
+                position, standing, position.opensEpoch() ? fence.copy() : null, outflow.bytesAhead(), reading);
     }
 
     /** Leaves the prices that the entry charged unchecked, if its day has any. */

@@ -1,6 +1,7 @@
 package hushcount.server.ledger.protocol;
 
 import hushcount.server.ledger.state.Fence;
+import hushcount.server.ledger.state.Outflow;
 import hushcount.server.ledger.state.Standing;
 import hushcount.wire.Stamp;
 import hushcount.wire.Verdicts;
@@ -57,7 +58,12 @@ final class Epoch {
         flush();
         standing = advance.from(standing);
         last = last.next();
-        draft = new Draft(last, advance, standing.openMinute(), recent.roomAhead(), buffers);
+        draft = new Draft(
+                last,
+                advance,
+                standing.openMinute(),
+                Math.min(Outflow.MOST_FUTURE_BYTES, host.allowanceAhead()) - recent.bytesAhead(),
+                buffers);
         return draft;
     }
 

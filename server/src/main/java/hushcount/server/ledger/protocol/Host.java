@@ -49,6 +49,11 @@ public interface Host {
         return Long.MAX_VALUE;
     }
 
+    /** The bytes of rows of later minutes that each of the shard's copies has the heap for. Further events of such minutes wait. */
+    default long allowanceAhead() {
+        return Long.MAX_VALUE;
+    }
+
     /** Notes a change in the bytes of this shard's entries that wait in the heap for room in the log. */
     default void heldBack(long moreBytes) {}
 

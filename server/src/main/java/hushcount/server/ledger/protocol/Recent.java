@@ -69,11 +69,11 @@ final class Recent {
                 .sum();
     }
 
-    /** The bytes that will be left for rows of later minutes once all that is judged has been applied. */
-    long roomAhead() {
+    /** What the rows of later minutes will take once all that is judged has been applied. */
+    long bytesAhead() {
         Commit newest = newest();
-        return newest.roomAhead
-                - parts.stream()
+        return newest.bytesAhead
+                + parts.stream()
                         .filter(part -> part.position.isAfter(newest.position))
                         .mapToLong(Part::bytesAhead)
                         .sum();

@@ -22,7 +22,8 @@ public final class Outflow implements RowSink {
     private static final int CUT_MILLIS = 2_000;
 
     private static final int CLOSING_CUT_MILLIS = 500;
-    private static final int MOST_FUTURE_BYTES = 16 << 20;
+    /** For one shard. A leader allows less, so that the rows of all shards fit each node's heap. */
+    public static final int MOST_FUTURE_BYTES = 16 << 20;
     /** For its length, its sum, its hash and its place. */
     private static final int ROW_OVERHEAD_BYTES = 16;
 
@@ -63,12 +64,12 @@ public final class Outflow implements RowSink {
         rules = after.rules();
     }
 
-    /** The bytes that are left for rows of later minutes. */
-    public long roomAhead() {
-        return MOST_FUTURE_BYTES - futureBytes;
+    /** What the rows of later minutes take. */
+    public long bytesAhead() {
+        return futureBytes;
     }
 
-    /** The most of that room which a row can take. */
+    /** The most that a row can add to those bytes. */
     public static int mostBytesOfRow(int keyLength) {
         return keyLength + ROW_OVERHEAD_BYTES;
     }

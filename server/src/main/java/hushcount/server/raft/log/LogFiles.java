@@ -142,10 +142,14 @@ public final class LogFiles {
 
     private static List<LogEntryProto> readAfter(LogSegment segment, long index) throws IOException {
         List<LogEntryProto> entries = new ArrayList<>();
-        if (!segment.read((entry, _, _) -> entries.add(entry)).whole()) {
+        LogSegment.Visitor keepLater = (entry, _, _) -> {
+            if (entry.getIndex() > index) {
+                entries.add(entry);
+            }
+        };
+        if (!segment.read(keepLater).whole()) {
             throw new DamagedFileException(segment.file(), "it has changed since it was checked");
         }
-        entries.removeIf(entry -> entry.getIndex() <= index);
         return entries;
     }
 
@@ -237,25 +241,27 @@ public final class LogFiles {
 
     /** An entry whose key is lost is as good as damaged, so the segment's sound part ends before it. */
     private LogSegment.Contents readWithKeys(LogSegment segment, LogSegment.Visitor visitor) throws IOException {
-        record Found(LogEntryProto entry, int offset, int length) {}
-
-        List<Found> found = new ArrayList<>();
-        LogSegment.Contents contents =
-                segment.read((entry, offset, length) -> found.add(new Found(entry, offset, length)));
-        for (int count = 0; count < found.size(); count++) {
-            Found next = found.get(count);
+        record Lost(long index, int offset, DamagedFileException cause) {}
+        List<Lost> lost = new ArrayList<>();
+        LogSegment.Contents contents = segment.read((entry, offset, length) -> {
             try {
-                var _ = cipher.decrypt(next.entry());
+                if (lost.isEmpty()) {
+                    var _ = cipher.decrypt(entry);
+                    visitor.accept(entry, offset, length);
+                }
             } catch (DamagedFileException e) {
-                return new LogSegment.Contents(
-                        contents.entries().subList(0, count),
-                        next.offset(),
-                        false,
-                        e instanceof UnreadableFileException failedRead ? failedRead : null);
+                lost.add(new Lost(entry.getIndex(), offset, e));
             }
-            visitor.accept(next.entry(), next.offset(), next.length());
+        });
+        if (lost.isEmpty() || contents.failedRead() != null) {
+            return contents;
         }
-        return contents;
+        Lost first = lost.getFirst();
+        return new LogSegment.Contents(
+                contents.entries().subList(0, Math.toIntExact(first.index() - segment.first())),
+                first.offset(),
+                false,
+                first.cause() instanceof UnreadableFileException failedRead ? failedRead : null);
     }
 
     private void deleteStraySummaries() throws IOException {

@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -69,7 +68,7 @@ public record LogSegment(Path file, long first, long last) {
     }
 
     public interface Visitor {
-        void accept(LogEntryProto entry, int offset, int length);
+        void accept(LogEntryProto entry, int offset, int length) throws IOException;
     }
 
     static Optional<LogSegment> named(Path file) {
@@ -100,6 +99,10 @@ public record LogSegment(Path file, long first, long last) {
                         .setClientId(ClientId.emptyClientId().toByteString())
                         .setCallId(index))
                 .build();
+    }
+
+    static LogEntryProto withoutData(LogEntryProto entry) {
+        return entry.hasStateMachineLogEntry() ? outline(entry.getTerm(), entry.getIndex()) : entry;
     }
 
     static void writeHeader(OutputStream output) throws IOException {
@@ -150,25 +153,28 @@ public record LogSegment(Path file, long first, long last) {
 
     /** Shows the visitor each entry that passes its checks. */
     public Contents read(Visitor visitor) throws IOException {
-        List<TermIndex> entries = new ArrayList<>();
-        byte[] bytes;
-        try {
-            bytes = DiskReads.attempt(file, () -> FileChannels.readInPieces(file));
+        try (SegmentWindow window = new SegmentWindow(file, Math.toIntExact(Files.size(file)))) {
+            return read(window, visitor);
         } catch (UnreadableFileException e) {
-            return new Contents(entries, 0, false, e);
+            return new Contents(List.of(), 0, false, e);
         }
+    }
+
+    private Contents read(SegmentWindow window, Visitor visitor) throws IOException {
+        List<TermIndex> entries = new ArrayList<>();
         int offset = HEADER.length;
-        if (bytes.length < offset || !Arrays.equals(bytes, 0, offset, HEADER, 0, offset)) {
-            return new Contents(entries, 0, isOpen() && isTorn(bytes, 0, offset));
+        if (!window.at(0, offset).equals(ByteBuffer.wrap(HEADER))) {
+            return new Contents(entries, 0, isOpen() && isTorn(window, 0, offset));
         }
-        while (offset < bytes.length && first + entries.size() <= last) {
-            Parsed record = parse(bytes, offset, first + entries.size());
-            if (record.entry() == null) {
-                return new Contents(entries, offset, isOpen() && isTorn(bytes, offset, record.end()));
+        while (offset < window.size() && first + entries.size() <= last) {
+            int length = Frame.of(window.at(offset, Frame.MOST_HEAD_BYTES)).recordBytes();
+            LogEntryProto entry = parse(window.at(offset, length), first + entries.size());
+            if (entry == null) {
+                return new Contents(entries, offset, isOpen() && isTorn(window, offset, offset + length));
             }
-            visitor.accept(record.entry(), offset, record.end() - offset);
-            entries.add(TermIndex.valueOf(record.entry()));
-            offset = record.end();
+            visitor.accept(entry, offset, length);
+            entries.add(TermIndex.valueOf(entry));
+            offset += length;
         }
         return new Contents(entries, offset, isOpen() || first + entries.size() > last);
     }
@@ -194,23 +200,44 @@ public record LogSegment(Path file, long first, long last) {
     Optional<LogEntryProto> readRecord(FileChannel channel, int offset, int length, long index) throws IOException {
         byte[] bytes = new byte[length];
         return DiskReads.attempt(file, () -> FileChannels.readFully(channel, ByteBuffer.wrap(bytes), offset))
-                ? Optional.ofNullable(parse(bytes, 0, index).entry())
+                ? Optional.ofNullable(parse(ByteBuffer.wrap(bytes), index))
                 : Optional.empty();
     }
 
-    /** A record's entry, if it is sound, and where the record claims to end. */
-    private record Parsed(@Nullable LogEntryProto entry, int end) {}
+    /** Where a record claims to have its entry. */
+    private record Frame(int entryAt, int entryBytes) {
+        /** The mark, and the longest varint. */
+        static final int MOST_HEAD_BYTES = MARK_BYTES + 10;
 
-    private static Parsed parse(byte[] bytes, int offset, long index) throws IOException {
-        int lengthAt = Math.min(offset + MARK_BYTES, bytes.length);
-        var input = CodedInputStream.newInstance(bytes, lengthAt, bytes.length - lengthAt);
-        int length = readLength(input);
-        int start = lengthAt + input.getTotalBytesRead();
-        int end = start + length + Integer.BYTES;
-        LogEntryProto entry = length > 0 && end <= bytes.length && checksumHolds(bytes, offset, start + length)
-                ? LogEntryProto.parser().parseFrom(bytes, start, length)
-                : null;
-        return new Parsed(entry != null && entry.getIndex() == index ? entry : null, end);
+        static Frame of(ByteBuffer record) throws IOException {
+            int lengthAt = Math.min(MARK_BYTES, record.limit());
+            var input = CodedInputStream.newInstance(
+                    record.array(), record.arrayOffset() + lengthAt, record.limit() - lengthAt);
+            int length = readLength(input);
+            return new Frame(lengthAt + input.getTotalBytesRead(), length);
+        }
+
+        int checksumAt() {
+            return entryAt + entryBytes;
+        }
+
+        int recordBytes() {
+            return checksumAt() + Integer.BYTES;
+        }
+    }
+
+    /** Null if the record fails its checks. */
+    private static @Nullable LogEntryProto parse(ByteBuffer record, long index) throws IOException {
+        Frame frame = Frame.of(record);
+        if (frame.entryBytes() == 0
+                || frame.recordBytes() > record.limit()
+                || Crc.of(record.array(), record.arrayOffset(), frame.checksumAt())
+                        != record.getInt(frame.checksumAt())) {
+            return null;
+        }
+        LogEntryProto entry = LogEntryProto.parser()
+                .parseFrom(record.array(), record.arrayOffset() + frame.entryAt(), frame.entryBytes());
+        return entry.getIndex() == index ? entry : null;
     }
 
     /** Zero for a length that no entry can have. */
@@ -223,10 +250,6 @@ public record LogSegment(Path file, long first, long last) {
         }
     }
 
-    private static boolean checksumHolds(byte[] bytes, int from, int to) {
-        return Crc.of(bytes, from, to - from) == ByteBuffer.wrap(bytes).getInt(to);
-    }
-
     /** The synced bytes, and a hash of them and of the mark's own place. */
     private static long mark(int offset, int syncedBytes) {
         long high = (long) syncedBytes << Integer.SIZE;
@@ -234,25 +257,26 @@ public record LogSegment(Path file, long first, long last) {
     }
 
     /** Whether a bad record can belong to a last write that was cut short, or of which only some sectors arrived. */
-    private static boolean isTorn(byte[] bytes, int from, int to) {
-        boolean hasHole = IntStream.iterate(from, at -> at < Math.min(to, bytes.length), at -> sectorEnd(at))
-                .anyMatch(at -> isBlank(bytes, at, sectorEnd(at)));
-        return (hasHole || isBlank(bytes, to, bytes.length)) && !wasSynced(bytes, from);
+    private static boolean isTorn(SegmentWindow window, int from, int to) throws IOException {
+        boolean hasHole = false;
+        for (int at = from; at < Math.min(to, window.size()) && !hasHole; at = sectorEnd(at)) {
+            hasHole = window.isBlank(at, sectorEnd(at));
+        }
+        return (hasHole || window.isBlank(to, window.size())) && !wasSynced(window, from);
     }
 
-    private static boolean wasSynced(byte[] bytes, int offset) {
-        ByteBuffer file = ByteBuffer.wrap(bytes);
-        return IntStream.rangeClosed(offset, bytes.length - MARK_BYTES).anyMatch(at -> {
-            int syncedBytes = file.getInt(at);
-            return syncedBytes > offset && syncedBytes <= at && file.getLong(at) == mark(at, syncedBytes);
-        });
+    private static boolean wasSynced(SegmentWindow window, int offset) throws IOException {
+        for (int at = offset; at <= window.size() - MARK_BYTES; at++) {
+            long found = window.at(at, MARK_BYTES).getLong();
+            int syncedBytes = (int) (found >>> Integer.SIZE);
+            if (syncedBytes > offset && syncedBytes <= at && found == mark(at, syncedBytes)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private static int sectorEnd(int offset) {
         return (offset / SECTOR_BYTES + 1) * SECTOR_BYTES;
-    }
-
-    private static boolean isBlank(byte[] bytes, int from, int to) {
-        return IntStream.range(from, Math.min(to, bytes.length)).allMatch(i -> bytes[i] == 0);
     }
 }

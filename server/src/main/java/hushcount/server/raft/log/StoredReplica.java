@@ -91,7 +91,8 @@ public final class StoredReplica {
         SnapshotLabel end = snapshot;
         for (LogSegment segment : log.segments()) {
             List<LogEntryProto> entries = new ArrayList<>();
-            if (!segment.skim((entry, _, _) -> entries.add(entry)).whole()) {
+            if (!segment.skim((entry, _, _) -> entries.add(LogSegment.withoutData(entry)))
+                    .whole()) {
                 return Optional.empty();
             }
             for (LogEntryProto entry : entries) {

@@ -4,6 +4,7 @@ import hushcount.server.raft.Health;
 import hushcount.server.raft.Tuning;
 import hushcount.server.raft.log.EntryLog;
 import hushcount.server.raft.standing.Membership;
+import java.io.File;
 import java.io.IOException;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
@@ -11,25 +12,56 @@ import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
+import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
+import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.server.storage.StorageImplUtils;
 import org.apache.ratis.thirdparty.com.google.common.util.concurrent.MoreExecutors;
 import org.apache.ratis.util.JvmPauseMonitor;
 import org.apache.ratis.util.LifeCycle;
+import org.apache.ratis.util.MemoizedCheckedSupplier;
 import org.apache.ratis.util.MemoizedSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Ratis has no public way to be given a log or time-outs, or to have its elections and changes of voters corrected. */
 final class RatisInjector {
     private RatisInjector() {}
+
+    /**
+     * For a division that has not started yet. Ratis would look for its folder in a listing of the parent, take a listing that fails
+     * for an empty one, and then delete the log and the vote to format the folder.
+     */
+    static void plugStorageInto(RaftServer.Division division, Path replicaDirectory) {
+        File folder = replicaDirectory
+                .resolve(division.getGroup().getGroupId().getUuid().toString())
+                .toFile();
+        RaftProperties settings = division.getRaftServer().getProperties();
+        try {
+            Object state = field(division, "state").get(division);
+            field(state, "raftStorage").set(state, MemoizedCheckedSupplier.<RaftStorage, IOException>valueOf(() -> {
+                RaftStorage storage = StorageImplUtils.newRaftStorage(
+                        folder,
+                        RaftServerConfigKeys.storageFreeSpaceMin(settings),
+                        RaftStorage.StartupOption.RECOVER,
+                        RaftServerConfigKeys.Log.corruptionPolicy(settings));
+                storage.initialize();
+                return storage;
+            }));
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError("this version of Ratis holds its storage differently", e);
+        }
+    }
 
     /** Opens the log of a division that has not started yet, and makes it the division's own. */
     static EntryLog plugLogInto(RaftServer.Division division, ReplicaParts parts, Health health) {

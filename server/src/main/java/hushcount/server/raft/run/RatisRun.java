@@ -90,6 +90,7 @@ public final class RatisRun implements MachineDriver.Run {
                 .build();
         try {
             this.division = server.getDivision(link.ratisId());
+            RatisInjector.plugStorageInto(division, parts.files().directory());
             this.log = RatisInjector.plugLogInto(division, parts, health);
             this.timeouts = RatisInjector.plugTimeoutsInto(division, link.tuning());
             RatisInjector.setElectionsPaused(division, true);

@@ -119,6 +119,16 @@ public final class Editions {
                 && !(listed.getAsBoolean() && judge("").showsNames(key));
     }
 
+    /** False if the reader can see no key that has these fields and, where one is given for a field, that value. */
+    public boolean maySeeKeyWith(List<String> fields, Map<String, String> values) {
+        return judge("").maySeeKeyWith(fields, values);
+    }
+
+    /** Those of the values, by their fields, that the reader may be told unasked. */
+    public Map<String, String> shownAmong(Map<String, String> values) {
+        return judge("").shownAmong(values);
+    }
+
     /** Whether the catalogue may have records that the reader is not to see yet. */
     boolean hasEmbargo() {
         return !present.scope().now().isEmpty() && present.columns().contains(Catalogue.RELEASED);

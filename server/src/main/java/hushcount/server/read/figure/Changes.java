@@ -8,8 +8,10 @@ public final class Changes {
     private final Stop stop;
     private final FigureSum sum = new FigureSum();
     private boolean unknown;
+    private boolean leavesOutKeys;
     private boolean anyShown;
     private boolean delayed;
+    private boolean lacksBacklog;
     private long rise;
 
     public Changes(Stop stop) {
@@ -19,8 +21,10 @@ public final class Changes {
     public void add(Reading reading) {
         sum.add(reading.change());
         unknown |= reading.lacksChange();
+        leavesOutKeys |= stop.period() != null && reading.change() == null && !reading.lacksChange();
         anyShown |= reading.shownInPeriod();
         delayed |= reading.delayed();
+        lacksBacklog |= reading.watchLoss().ofChange();
         rise += reading.rise();
     }
 
@@ -32,6 +36,10 @@ public final class Changes {
         return sum.figures() == 0;
     }
 
+    public boolean leavesOutKeys() {
+        return leavesOutKeys;
+    }
+
     public boolean anyShown() {
         return anyShown;
     }
@@ -39,6 +47,11 @@ public final class Changes {
     /** Whether any key's period is marked as delayed. */
     public boolean delayed() {
         return delayed;
+    }
+
+    /** Whether any key is one of the {@link WatchLosses}. */
+    public boolean lacksBacklog() {
+        return lacksBacklog;
     }
 
     public long rise() {

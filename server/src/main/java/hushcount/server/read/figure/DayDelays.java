@@ -108,22 +108,27 @@ final class DayDelays {
         int first = period.firstMinute();
         int last = period.end().minute();
         return new Gains(
-                withinDay(Stream.of(new Gain(SAMPLE, first - 1, last, 1))),
-                withinDay(DelayedEvents.into(first, last, release.latenessMinutesOf(first - 1)).stream()
-                        .map(DayDelays::gainOf)),
-                withinDay(DelayedEvents.outOf(first, last, release.latenessMinutesOf(last)).stream()
-                        .map(DayDelays::gainOf)));
+                known(period, Stream.of(new Gain(SAMPLE, first - 1, last, 1))),
+                known(
+                        period,
+                        DelayedEvents.into(first, last, release.latenessMinutesOf(first - 1)).stream()
+                                .map(DayDelays::gainOf)),
+                known(
+                        period,
+                        DelayedEvents.outOf(first, last, release.latenessMinutesOf(last)).stream()
+                                .map(DayDelays::gainOf)));
     }
 
     private static Gain gainOf(Arrivals arrivals) {
         return new Gain(FIRST_CLASS + arrivals.delayClass(), arrivals.after(), arrivals.through(), arrivals.weight());
     }
 
-    private List<Gain> withinDay(Stream<Gain> gains) {
+    /** Their parts within this day, and up to the release that the period goes by. */
+    private List<Gain> known(Period period, Stream<Gain> gains) {
         return gains.map(gain -> new Gain(
                         gain.key,
                         Math.max(gain.after, release.firstOfDay() - 1),
-                        Math.min(gain.through, release.minute()),
+                        Math.min(gain.through, Math.min(release.minute(), period.delaysAsOf())),
                         gain.weight))
                 .filter(gain -> gain.through > gain.after && gain.key < keysPerGroup())
                 .toList();

@@ -23,12 +23,14 @@ import org.jspecify.annotations.Nullable;
  * a million of them. Rows are given by their positions, and any thread may read them.
  */
 public final class ListedRows {
+    private final Stop stop;
     private final Span span;
     private final @Nullable Coverage coverage;
     private final byte[] packed;
     private final int[] starts;
     private final DayFigures figures;
     private final DelayMarks delayMarks;
+    private final WatchLosses watchLosses;
     private final ChanceListings chanceListings;
 
     /**
@@ -60,6 +62,7 @@ public final class ListedRows {
 
     private ListedRows(SteadyLookUp lookUp, Stop stop, List<Row> rows) {
         Release release = stop.release();
+        this.stop = stop;
         span = stop.spans().getFirst();
         coverage = stop.coverage();
         ByteWriter out = new ByteWriter();
@@ -73,6 +76,7 @@ public final class ListedRows {
         figures = new DayFigures(lookUp, release, keys, span.minutes());
         // This takes a megabyte or two beside the rows, and a refusal would end a download's stream.
         delayMarks = new DelayMarks(lookUp, Room.UNLIMITED, List.of(stop), release, keys);
+        watchLosses = new WatchLosses(lookUp, Room.UNLIMITED, List.of(stop), release, keys);
         chanceListings = new ChanceListings(lookUp, release, keys);
         for (int row = 0; row < rows.size() && chanceListings.arePossible(); row++) {
             chanceListings.offer(
@@ -125,6 +129,7 @@ public final class ListedRows {
                 row.rise(),
                 coverage != null,
                 delayMarks.isDelayed(0, position),
+                watchLosses.of(stop, row.key()),
                 coverage);
     }
 

@@ -26,6 +26,7 @@ record Reading(
         long rise,
         boolean shownInPeriod,
         boolean delayed,
+        WatchLosses.Loss watchLoss,
         @Nullable Coverage coverage) {
     /** Whether it was listed at some time that its change needs, and hidden at another. */
     public boolean lacksChange() {

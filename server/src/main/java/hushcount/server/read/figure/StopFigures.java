@@ -98,7 +98,7 @@ public final class StopFigures {
         }
     }
 
-    public Reading reading(int key, byte[] bytes, boolean delayed) {
+    public Reading reading(int key, byte[] bytes, boolean delayed, WatchLosses.Loss watchLoss) {
         return new Reading(
                 bytes,
                 stop.release().minute(),
@@ -109,6 +109,7 @@ public final class StopFigures {
                 key < rises.length ? rises[key] : 0,
                 shownInPeriod.get(key),
                 delayed,
+                watchLoss,
                 stop.coverage());
     }
 }

@@ -168,7 +168,7 @@ public final class KeyCompletion {
     }
 
     /** Whether the present catalogue has items for a key's details, and the day a key for those items. */
-    boolean hasItems(Map<String, String> key) {
+    public boolean hasItems(Map<String, String> key) {
         Map<String, String> wanted = catalogue.chosenBy(key, naming.fields());
         Set<String> itemFields = new HashSet<>(key.keySet());
         itemFields.retainAll(naming.fields());

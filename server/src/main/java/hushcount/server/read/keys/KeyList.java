@@ -1,5 +1,6 @@
 package hushcount.server.read.keys;
 
+import hushcount.privacy.Parameters;
 import hushcount.privacy.WatchList;
 import hushcount.server.admin.Refusal;
 import hushcount.server.catalogue.Catalogue;
@@ -118,6 +119,22 @@ public final class KeyList {
 
     boolean needsItems() {
         return mixesUnits() || sharesItems();
+    }
+
+    /** Whether some key is of a rollup of events that has no estimates, on a day when the main key has them. */
+    public boolean hasUnmeasuredRollup() {
+        return keyIndexes.entrySet().stream()
+                .filter(rollup -> unitOf(rollup.getValue()) == Counted.EVENTS)
+                .anyMatch(rollup ->
+                        completion.days().stream().anyMatch(day -> lacksEstimates(day.parameters(), rollup.getKey())));
+    }
+
+    private static boolean lacksEstimates(Parameters day, Set<String> rollup) {
+        int index = day.indexOfKey(rollup);
+        return index >= 0
+                && day.estimation().enabled()
+                && !day.hasTallies(index)
+                && day.keys().get(index).rule().kept().rows().isEmpty();
     }
 
     /** Whether one key's events would stand beside another's listeners. */

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -50,6 +51,7 @@ public final class KeyListBody {
     private Function<String, List<String>> valuesOfField = _ -> List.of();
 
     private Set<String> noLabels = Set.of();
+    private boolean isSpread;
 
     private KeyListBody(byte[] body, List<String> optionNames) {
         this.optionNames = optionNames;
@@ -212,10 +214,20 @@ public final class KeyListBody {
         }
     }
 
+    /** Whether a key stood for the values that a field has in listed keys, which need not be all. Ask once the keys are read. */
+    public boolean isSpread() {
+        return isSpread;
+    }
+
     public KeyList keysOf(Release release, KeyCompletion completion, Room room) {
+        return keysOf(release, completion, room, _ -> false);
+    }
+
+    /** The catalogue's items stand in for rollups' keys also if {@code wantsItems} says so of the keys as they are given. */
+    public KeyList keysOf(Release release, KeyCompletion completion, Room room, Predicate<KeyList> wantsItems) {
         KeyList keys = new KeyList(release, completion, groupNames(), noLabels, room);
         forEachKey(keys::add);
-        if (keys.needsItems()) {
+        if (keys.needsItems() || wantsItems.test(keys)) {
             keys.restartByItems();
             forEachKey(keys::add);
         }
@@ -234,7 +246,7 @@ public final class KeyListBody {
                 try {
                     spread(readMembers(json), action);
                 } catch (Refusal e) {
-                    throw size == 1 ? e : new Refusal(e.status(), "keys[" + index + "]: " + e.getMessage());
+                    throw size == 1 ? e : e.saying("keys[" + index + "]: " + e.getMessage());
                 }
             }
             return this;
@@ -251,6 +263,7 @@ public final class KeyListBody {
                 spread(narrower, action);
             }
             if (!values.isEmpty()) {
+                isSpread = true;
                 return;
             }
         }

@@ -4,6 +4,7 @@ import hushcount.server.read.figure.Changes;
 import hushcount.server.read.figure.Figure;
 import hushcount.server.read.figure.Reading;
 import hushcount.server.read.figure.SteadyLookUp;
+import hushcount.server.read.figure.WatchLosses;
 import hushcount.server.read.keys.Bridge;
 import hushcount.server.read.keys.KeyListBody;
 import hushcount.server.read.release.Release;
@@ -68,7 +69,10 @@ final class BridgedChanges {
         return listBytes + parts.heapBytes();
     }
 
-    /** A key's reading with its change. One that the catalogue lacks has none, and is ranked by its last day. */
+    /**
+     * A key's reading with its change. One that the catalogue lacks has none, and is ranked by its last day. Nor has one with hidden
+     * parts, since a key's row cannot say that it leaves some out.
+     */
     Reading complete(int key, Reading total) {
         Changes changes = of(IntStream.of(key));
         boolean unknown = partsByKey[key].length == 0;
@@ -79,10 +83,11 @@ final class BridgedChanges {
                 total.listed(),
                 total.unconfirmed(),
                 count,
-                changes.figure(),
+                changes.leavesOutKeys() ? null : changes.figure(),
                 unknown && count != null ? count.count().count() : changes.rise(),
                 changes.anyShown() || (unknown && count != null),
                 changes.delayed(),
+                new WatchLosses.Loss(total.watchLoss().ofTotal(), changes.lacksBacklog()),
                 stop.coverage());
     }
 

@@ -2,11 +2,11 @@ package hushcount.server.read.lookup;
 
 import hushcount.formats.Minutes;
 import hushcount.formats.output.Column;
-import hushcount.privacy.Interval;
 import hushcount.server.admin.Refusal;
 import hushcount.server.read.edition.Editions;
 import hushcount.server.read.figure.Figure;
 import hushcount.server.read.figure.FigureSum;
+import hushcount.server.read.figure.Gap;
 import hushcount.server.read.figure.Movement;
 import hushcount.server.read.figure.Reading;
 import hushcount.server.read.keys.Group;
@@ -23,6 +23,7 @@ import hushcount.server.read.row.Table;
 import hushcount.server.read.row.WatchCoverage;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -45,17 +46,21 @@ public final class Movers {
     public static final int HEAP_BYTES_PER_ROW = 100;
 
     /**
-     * @param movement null unless it has a change in both periods
-     * @param delayed whether either period is marked so
-     * @param incomplete the same
+     * @param movement null if the periods' figures cannot be subtracted
+     * @param gaps of either period
+     * @param saturated whether an estimate is; null if a period lacks its figure, or nothing measured what the caps refused
      */
     private record Mover(
             Supplier<List<? extends @Nullable String>> labels,
             @Nullable Movement movement,
-            boolean delayed,
-            boolean incomplete,
-            double pValue,
-            @Nullable Watches watches) {}
+            Set<Gap> gaps,
+            @Nullable Boolean saturated,
+            @Nullable Watches watches) {
+        /** A gap can explain a movement of any size. */
+        double pValue() {
+            return movement == null || !gaps.isEmpty() ? 1 : movement.pValue();
+        }
+    }
 
     /** How much of each period the watch list counted. */
     private record Watches(WatchCoverage earlier, WatchCoverage later) {
@@ -68,37 +73,29 @@ public final class Movers {
         }
     }
 
-    /** Like a {@code Sum}, it leaves out keys that are hidden, and is unknown if a listed one lacks a change. */
+    /** Some keys' changes in both periods. */
     private final class Sums {
         final FigureSum earlier = new FigureSum();
         final FigureSum later = new FigureSum();
-        final Counted unit;
-        boolean lacksChange;
-        boolean delayed;
-        boolean incomplete;
+        final Set<Gap> gaps = EnumSet.noneOf(Gap.class);
 
-        Sums(Readings readings, Counted unit, IntStream keys) {
-            this.unit = unit;
-            keys.forEach(key -> add(readings, key));
+        Sums(Readings readings, IntStream keys) {
+            keys.forEach(key -> {
+                add(earlier, readings.at(0, key), marks.getFirst());
+                add(later, readings.at(1, key), marks.getLast());
+            });
         }
 
-        /** The estimate beside a count of listeners is of events. */
-        private Figure inUnit(Figure change) {
-            return unit == Counted.LISTENERS ? new Figure(change.count(), null) : change;
-        }
-
-        private void add(Readings readings, int key) {
-            Reading before = readings.at(0, key);
-            Reading after = readings.at(1, key);
-            delayed |= before.delayed() || after.delayed();
-            incomplete = incomplete
-                    || marks.getFirst().marksChangeOf(before)
-                    || marks.getLast().marksChangeOf(after);
-            if (before.change() != null && after.change() != null) {
-                earlier.add(inUnit(before.change()));
-                later.add(inUnit(after.change()));
-            } else {
-                lacksChange |= before.listed() || after.listed() || before.lacksChange() || after.lacksChange();
+        private void add(FigureSum sum, Reading reading, IncidentMarks incidents) {
+            sum.add(reading.change());
+            if (reading.change() == null) {
+                gaps.add(Gap.HIDDEN_KEYS);
+            }
+            if (reading.delayed()) {
+                gaps.add(Gap.DELAY);
+            }
+            if (incidents.marksChangeOf(reading)) {
+                gaps.add(Gap.INCIDENT);
             }
         }
     }
@@ -162,11 +159,10 @@ public final class Movers {
                         .flatMap(List::stream)
                         .toList(),
                 movers.stream()
-                        .sorted(Comparator.<Mover, Boolean>comparing(mover -> mover.pValue > cut)
-                                .thenComparingLong(mover -> mover.movement == null || mover.movement.withheld()
-                                        ? 1
-                                        : -Math.abs(mover.movement.size())))
-                        .map(mover -> cells(mover, mover.pValue <= cut)),
+                        .sorted(Comparator.<Mover, Boolean>comparing(mover -> mover.pValue() > cut)
+                                .thenComparingLong(
+                                        mover -> mover.movement == null ? 1 : -Math.abs(mover.movement.size())))
+                        .map(mover -> cells(mover, mover.pValue() <= cut)),
                 readings.layout(editions).counted());
     }
 
@@ -177,7 +173,8 @@ public final class Movers {
         return IntStream.range(0, readings.keys())
                 .mapToObj(key -> mover(
                         () -> valuesOf(keys.encoded().get(key), fields),
-                        new Sums(readings, layout.counted(), IntStream.of(key)),
+                        new Sums(readings, IntStream.of(key)),
+                        layout,
                         correlation,
                         watched ? watchesOf(keys, IntStream.of(key)) : null))
                 .toList();
@@ -192,11 +189,11 @@ public final class Movers {
         return IntStream.range(0, keys.groups().size())
                 .mapToObj(position -> {
                     Group group = keys.groups().get(position);
-                    Sums sums = new Sums(readings, layout.counted(), group.keys());
+                    Sums sums = new Sums(readings, group.keys());
                     Watches watches = watched ? watchesOf(keys, group.keys()) : null;
                     return days.stream().anyMatch(shared.daysOf(position))
-                            ? new Mover(group::labels, null, sums.delayed, sums.incomplete, 1, watches)
-                            : mover(group::labels, sums, correlation, watches);
+                            ? new Mover(group::labels, null, sums.gaps, null, watches)
+                            : mover(group::labels, sums, layout, correlation, watches);
                 })
                 .toList();
     }
@@ -214,19 +211,31 @@ public final class Movers {
     private static Mover mover(
             Supplier<List<? extends @Nullable String>> labels,
             Sums sums,
+            RowLayout layout,
             double correlation,
             @Nullable Watches watches) {
-        if (sums.lacksChange || sums.later.figures() == 0) {
-            return new Mover(labels, null, sums.delayed, sums.incomplete, 1, watches);
+        if (sums.gaps.contains(Gap.HIDDEN_KEYS)) {
+            return new Mover(labels, null, sums.gaps, null, watches);
         }
-        Movement movement = Movement.between(sums.earlier.total(0), sums.later.total(0), correlation);
-        // A delay or a loss can explain a movement of any size.
+        Figure before = sums.earlier.total(0);
+        Figure after = sums.later.total(0);
+        boolean ofListeners = layout.counted() == Counted.LISTENERS;
+        // The estimate beside a count of listeners is of events. With estimates turned off, every figure is of the
+        // events that the
+        // caps let through.
+        if (ofListeners || !layout.figures().hasEstimates()) {
+            Movement ofCounts = Movement.ofCounts(before.count(), after.count(), correlation);
+            return new Mover(labels, ofCounts, sums.gaps, ofListeners ? false : null, watches);
+        }
+        if (before.estimate() == null || after.estimate() == null) {
+            return new Mover(labels, null, sums.gaps, null, watches);
+        }
+        boolean saturated = before.estimate().saturated() || after.estimate().saturated();
         return new Mover(
                 labels,
-                movement,
-                sums.delayed,
-                sums.incomplete,
-                (sums.delayed || sums.incomplete) ? 1 : movement.pValue(),
+                saturated ? null : Movement.ofEstimates(before, after, correlation),
+                sums.gaps,
+                saturated,
                 watches);
     }
 
@@ -279,13 +288,12 @@ public final class Movers {
             cells[cells.length - 1] = watches.earlier.minutes();
         }
         Movement movement = mover.movement;
-        if (movement != null && !movement.withheld()) {
+        if (movement != null) {
             cells[at] = movement.size();
-            if (!movement.saturated()) {
-                Interval interval = Interval.ofRow(movement.size(), movement.stddev());
-                cells[at + 1] = interval.low();
-                cells[at + 2] = interval.high();
-                cells[at + 3] = (mover.delayed || mover.incomplete) ? null : moved;
+            if (mover.gaps.isEmpty()) {
+                cells[at + 1] = movement.low();
+                cells[at + 2] = movement.high();
+                cells[at + 3] = moved;
             }
             cells[at + 4] = movement.later();
             cells[at + 5] = movement.earlier();
@@ -293,14 +301,15 @@ public final class Movers {
         cells[at + 6] = since;
         cells[at + 7] = later.end().minute();
         cells[at + 8] = earlier.end().minute();
-        cells[at + 9] = movement == null ? null : movement.saturated();
+        cells[at + 9] = mover.saturated;
         if (!delayColumns.isEmpty()) {
             boolean bothMeasured = earlier.delaysAsOf() >= 0 && later.delaysAsOf() >= 0;
-            cells[at + 10] = (mover.delayed || bothMeasured) ? mover.delayed : null;
+            boolean delayed = mover.gaps.contains(Gap.DELAY);
+            cells[at + 10] = (delayed || bothMeasured) ? delayed : null;
             cells[at + 11] = delaysAsOf();
         }
         if (!incidentColumns.isEmpty()) {
-            cells[ofWatch - 1] = mover.incomplete;
+            cells[ofWatch - 1] = mover.gaps.contains(Gap.INCIDENT);
         }
         return cells;
     }

@@ -10,6 +10,7 @@ import hushcount.server.read.figure.Piece;
 import hushcount.server.read.figure.Reading;
 import hushcount.server.read.figure.SteadyLookUp;
 import hushcount.server.read.figure.StopFigures;
+import hushcount.server.read.figure.WatchLosses;
 import hushcount.server.read.keys.KeyCompletion;
 import hushcount.server.read.release.Release;
 import hushcount.server.read.release.Room;
@@ -48,6 +49,7 @@ public final class Readings {
     private final List<StopFigures> stops;
     private final Map<Integer, List<Part>> partsByDay;
     private final DelayMarks delayMarks;
+    private final WatchLosses watchLosses;
     private final long heapBytes;
 
     /**
@@ -90,6 +92,7 @@ public final class Readings {
             room.takeTurn();
         }
         delayMarks = new DelayMarks(lookUp, room, stops, shown, keys);
+        watchLosses = new WatchLosses(lookUp, room, stops, shown, keys);
         for (int batch = 0; batch < batches.size(); batch++) {
             read(lookUp, batches.get(batch), batch == batches.size() - 1);
         }
@@ -176,6 +179,8 @@ public final class Readings {
     }
 
     Reading at(int stop, int key) {
-        return stops.get(stop).reading(key, keys.get(key), delayMarks.isDelayed(stop, key));
+        StopFigures figures = stops.get(stop);
+        return figures.reading(
+                key, keys.get(key), delayMarks.isDelayed(stop, key), watchLosses.of(figures.stop(), keys.get(key)));
     }
 }

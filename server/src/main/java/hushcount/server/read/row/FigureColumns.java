@@ -40,11 +40,22 @@ public final class FigureColumns {
     private final boolean delays;
     private final boolean watched;
     private final boolean incidents;
+    private final boolean listedOnly;
     private boolean errorParts;
     private final List<Column> columns = new ArrayList<>(COUNT);
 
-    /** @param delays whether a day that is read measures them. Earlier days keep the columns that they were published with. */
-    FigureColumns(boolean estimates, boolean changes, boolean delays, boolean watched, boolean incidents) {
+    /**
+     * @param delays whether a day that is read measures them. Earlier days keep the columns that they were published with.
+     * @param listedOnly whether a sum may leave out unlisted keys, so that every sum says if it does
+     */
+    FigureColumns(
+            boolean estimates,
+            boolean changes,
+            boolean delays,
+            boolean watched,
+            boolean incidents,
+            boolean listedOnly) {
+        this.listedOnly = listedOnly;
         this.estimates = estimates;
         this.changes = changes;
         this.delays = delays;
@@ -69,12 +80,18 @@ public final class FigureColumns {
                 changes || other.changes,
                 delays || other.delays,
                 watched || other.watched,
-                incidents || other.incidents);
+                incidents || other.incidents,
+                listedOnly || other.listedOnly);
     }
 
-    /** For sums with a change, which then end with its {@link ErrorParts}. */
+    /** For sums that may leave out unlisted keys even where every key can be looked up. */
+    public FigureColumns withListedOnly() {
+        return new FigureColumns(estimates, changes, delays, watched, incidents, true);
+    }
+
+    /** For sums with a change, which then end with its {@link ErrorParts}. They have every mark, so that one query fits all files. */
     public FigureColumns withErrorParts() {
-        FigureColumns longer = with(this);
+        FigureColumns longer = new FigureColumns(estimates, changes, true, watched, true, true);
         longer.errorParts = true;
         longer.columns.addAll(ErrorParts.COLUMNS);
         return longer;
@@ -102,6 +119,14 @@ public final class FigureColumns {
                 cells[at + 1] = change;
             }
         }
+    }
+
+    public boolean hasEstimates() {
+        return estimates;
+    }
+
+    boolean hasListedOnly() {
+        return listedOnly;
     }
 
     boolean hasErrorParts() {

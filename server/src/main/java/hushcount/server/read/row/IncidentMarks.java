@@ -5,6 +5,7 @@ import hushcount.formats.output.Column;
 import hushcount.privacy.KeyCodec;
 import hushcount.server.read.edition.Editions;
 import hushcount.server.read.figure.Reading;
+import hushcount.server.read.figure.WatchLosses;
 import hushcount.server.read.release.Period;
 import hushcount.server.read.release.Release;
 import hushcount.server.read.release.Stop;
@@ -14,8 +15,8 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * Which keys' figures at a stop lack events, by the operators' {@link Incident}s, or may lack them, by {@link Editions#rollupsInDoubt}.
- * It holds on to no view, so it can be cached.
+ * Which keys' figures at a stop lack events, by the operators' {@link Incident}s, by the {@link WatchLosses}, or may lack them, by
+ * {@link Editions#rollupsInDoubt}. It holds on to no view, so it can be cached.
  *
  * @param keyFields by key index, of the day whose encoding the keys have
  * @param inDoubt the key indexes of the rollups that are in doubt on the stop's own day
@@ -32,9 +33,10 @@ public record IncidentMarks(
 
     static final IncidentMarks NONE = new IncidentMarks(List.of(), List.of(), List.of(), Set.of(), Set.of());
 
-    /** Until a cluster has an incident, or one of those rollups is in doubt on one of those days, rows lack these columns. */
+    /** Until a cluster has an incident, or one of those rollups is the watch list or is in doubt on one of those days, rows lack these columns. */
     public static boolean areShownBy(List<Release> days, Release shown, Set<Integer> keyIndexes, Editions editions) {
         return days.stream().anyMatch(IncidentMarks::hasIncidents)
+                || keyIndexes.stream().anyMatch(index -> WatchCoverage.isWatchList(shown, index))
                 || !Collections.disjoint(keyIndexes, editions.rollupsInDoubt(shown.keys(), days));
     }
 
@@ -69,11 +71,12 @@ public record IncidentMarks(
     }
 
     public boolean marksTotalOf(Reading reading) {
-        return anyTouches(inTotal, reading.key()) || doubtsOwnDayOf(reading);
+        return anyTouches(inTotal, reading.key()) || reading.watchLoss().ofTotal() || doubtsOwnDayOf(reading);
     }
 
     public boolean marksChangeOf(Reading reading) {
         return anyTouches(inPeriod, reading.key())
+                || reading.watchLoss().ofChange()
                 || doubtsOwnDayOf(reading)
                 || earlierInDoubt.contains(KeyCodec.keyIndex(reading.key(), 0));
     }

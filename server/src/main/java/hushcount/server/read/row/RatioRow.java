@@ -2,21 +2,20 @@ package hushcount.server.read.row;
 
 import hushcount.formats.output.Column;
 import hushcount.privacy.estimate.Ratio;
+import hushcount.server.read.figure.Gap;
 import hushcount.server.read.release.Counted;
-import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Divides the answers to two look-ups of the same time. It divides estimates only, since the caps may refuse more of one count than of another. */
+/** Divides the answers to two look-ups of the same time, unless one has a {@link Gap}. */
 public final class RatioRow {
-    /** Marks that a ratio has if either of its figures has. */
-    private static final List<String> MARKS = List.of("delayed", "incomplete");
-
     private static final List<Column> COLUMNS = List.of(
             RowLayout.MINUTE,
             new Column("ratio", Column.Type.REAL),
@@ -24,43 +23,78 @@ public final class RatioRow {
             new Column("ratio_high", Column.Type.REAL),
             new Column("numerator", Column.Type.INTEGER),
             new Column("denominator", Column.Type.INTEGER),
-            new Column("withheld", Column.Type.TEXT));
+            new Column("withheld", Column.Type.TEXT),
+            new Column("delayed", Column.Type.FLAG),
+            new Column("incomplete", Column.Type.FLAG));
+
+    /** The change of a look-up's one row or, if it has none, its total. */
+    private record Side(Optional<Ratio.Term> estimate, Set<Gap> gaps) {
+        static Side of(Table table) {
+            Map<String, @Nullable Object> row = cellsOf(table);
+            String prefix = row.containsKey("change") ? "change_" : "";
+            Optional<Ratio.Term> estimate = table.counted() == Counted.EVENTS
+                            && row.get(prefix + "estimate") instanceof Long value
+                            && row.get(prefix + "estimate_low") instanceof Long low
+                            && row.get(prefix + "estimate_high") instanceof Long high
+                    ? Optional.of(new Ratio.Term(value, low, high))
+                    : Optional.empty();
+            Set<Gap> gaps = EnumSet.noneOf(Gap.class);
+            for (Gap gap : Gap.values()) {
+                boolean has = switch (gap) {
+                    case HIDDEN_KEYS -> Objects.equals(row.get("listed_only"), true);
+                    case UNMEASURED_CAPS -> estimate.isEmpty();
+                    case INCIDENT -> Objects.equals(row.get(prefix + "incomplete"), true);
+                    case DELAY -> Objects.equals(row.get("delayed"), true);
+                    case MISSING_MINUTES -> row.get("missing_minutes") instanceof Long minutes && minutes > 0;
+                };
+                if (has) {
+                    gaps.add(gap);
+                }
+            }
+            return new Side(estimate, gaps);
+        }
+
+        Optional<String> flawAs(String name) {
+            return gaps.stream().findFirst().map(gap -> gap.explainedFor(name));
+        }
+    }
 
     private RatioRow() {}
 
-    /** Each table has one row. If those have a change, it is the changes that are divided. */
-    public static Table of(int minute, Table numerator, Table denominator) {
-        Map<String, @Nullable Object> top = cellsOf(numerator);
-        Map<String, @Nullable Object> bottom = cellsOf(denominator);
-        boolean ofEvents = numerator.counted() == Counted.EVENTS && denominator.counted() == Counted.EVENTS;
-        Optional<Ratio.Term> above = termOf(top).filter(_ -> ofEvents);
-        Optional<Ratio.Term> below = termOf(bottom).filter(_ -> ofEvents);
-        Optional<Ratio> ratio = above.flatMap(one -> below.flatMap(other -> Ratio.of(one, other)));
-        String withheld;
-        if (!ofEvents) {
-            withheld = "Nothing measures how many listeners the caps leave out, so counts of listeners have no ratio.";
-        } else if (above.isEmpty() || below.isEmpty()) {
-            withheld = "The %s has no estimate, so what the caps refused of it is not known."
-                    .formatted(above.isEmpty() ? "numerator" : "denominator");
+    /**
+     * Each table has one row.
+     *
+     * @param ofOneSource false if one figure is a rollup's, and the other a sum of tracks, which need not be the same tracks
+     */
+    public static Table of(int minute, Table numerator, Table denominator, boolean ofOneSource) {
+        Side above = Side.of(numerator);
+        Side below = Side.of(denominator);
+        Optional<String> flaw;
+        if (numerator.counted() != Counted.EVENTS || denominator.counted() != Counted.EVENTS) {
+            flaw = Optional.of(
+                    "Nothing measures how many listeners the caps leave out, so counts of listeners have no ratio.");
+        } else if (!ofOneSource) {
+            flaw = Optional.of(
+                    "One figure is a rollup's and the other a sum of tracks, so they may be of other tracks.");
         } else {
-            withheld = ratio.isEmpty() ? "The denominator cannot be told from zero." : null;
+            flaw = above.flawAs("numerator").or(() -> below.flawAs("denominator"));
         }
-        List<Column> columns = new ArrayList<>(COLUMNS);
+        Optional<Ratio> ratio = flaw.isPresent()
+                ? Optional.empty()
+                : Ratio.of(above.estimate.orElseThrow(), below.estimate.orElseThrow());
         @Nullable
         Object[] cells = {
             minute,
             ratio.map(Ratio::value).orElse(null),
             ratio.map(Ratio::low).orElse(null),
             ratio.map(Ratio::high).orElse(null),
-            above.map(Ratio.Term::value).orElse(null),
-            below.map(Ratio.Term::value).orElse(null),
-            withheld
+            above.estimate.map(Ratio.Term::value).orElse(null),
+            below.estimate.map(Ratio.Term::value).orElse(null),
+            ratio.isPresent() ? null : flaw.orElse("The denominator cannot be told from zero."),
+            above.gaps.contains(Gap.DELAY) || below.gaps.contains(Gap.DELAY),
+            above.gaps.contains(Gap.INCIDENT) || below.gaps.contains(Gap.INCIDENT)
         };
-        for (String mark : MARKS) {
-            columns.add(new Column(mark, Column.Type.FLAG));
-            cells = Table.atEnd(cells, has(top, mark) || has(bottom, mark));
-        }
-        return new Table(Map.of(), columns, Stream.<@Nullable Object[]>of(cells), Counted.EVENTS);
+        return new Table(Map.of(), COLUMNS, Stream.<@Nullable Object[]>of(cells), Counted.EVENTS);
     }
 
     private static Map<String, @Nullable Object> cellsOf(Table table) {
@@ -70,19 +104,5 @@ public final class RatioRow {
             byName.put(table.columns().get(column).name(), row[column]);
         }
         return byName;
-    }
-
-    /** A change's own mark goes before the total's. */
-    private static boolean has(Map<String, @Nullable Object> row, String mark) {
-        return Objects.equals(row.getOrDefault("change_" + mark, row.get(mark)), true);
-    }
-
-    private static Optional<Ratio.Term> termOf(Map<String, @Nullable Object> row) {
-        String name = row.containsKey("change") ? "change_estimate" : "estimate";
-        return row.get(name) instanceof Long value
-                        && row.get(name + "_low") instanceof Long low
-                        && row.get(name + "_high") instanceof Long high
-                ? Optional.of(new Ratio.Term(value, low, high))
-                : Optional.empty();
     }
 }

@@ -2,6 +2,7 @@ package hushcount.server.read.row;
 
 import hushcount.formats.output.Column;
 import hushcount.privacy.KeyCodec;
+import hushcount.privacy.Lookups;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.adaptive.KnownKeys;
 import hushcount.server.read.edition.Editions;
@@ -45,8 +46,8 @@ public final class RowLayout {
             new Column("minute", Column.Type.MINUTE),
             new Column("earlier_minute", Column.Type.MINUTE),
             new Column("saturated", Column.Type.FLAG));
-    /** Of a ranked group: whether its sum may lack unlisted keys. */
-    public static final Column LISTED_ONLY = new Column("listed_only", Column.Type.FLAG);
+    /** Of a sum: whether it may lack unlisted keys. */
+    static final Column LISTED_ONLY = new Column("listed_only", Column.Type.FLAG);
 
     private static final Column LISTED = new Column("listed", Column.Type.FLAG);
     private static final Column UNCONFIRMED = new Column("unconfirmed", Column.Type.FLAG);
@@ -97,7 +98,8 @@ public final class RowLayout {
                 extras.contains(Extra.CHANGE),
                 days.stream().anyMatch(day -> day.parameters().versions().measuresDelays()),
                 keyIndexes.stream().anyMatch(index -> WatchCoverage.isWatchList(shown, index)),
-                isMarked);
+                isMarked,
+                days.stream().anyMatch(day -> day.parameters().lookups() == Lookups.LISTED));
         if (isMarked) {
             stops.forEach(stop -> marksByMinute.put(stop.release().minute(), IncidentMarks.at(stop, shown, editions)));
         }

@@ -15,8 +15,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A row that adds up distinct keys. It leaves out those without a count. It has no change if a key lacks one, and no
- * figures if it leaves out all.
+ * A row that adds up distinct keys. It leaves out those without a count, and says so. It has no change if a key lacks one, and
+ * no figures if it leaves out all.
  */
 public final class Sum {
     /** With its place in a map. */
@@ -30,6 +30,7 @@ public final class Sum {
     private final FigureSum totals = new FigureSum();
     private Changes changes;
     private boolean hasKeys;
+    private boolean leavesOutKeys;
     private boolean hidesTotal;
     private boolean totalIsIncomplete;
     private boolean changeIsIncomplete;
@@ -47,6 +48,7 @@ public final class Sum {
 
     public void add(Reading reading) {
         totals.add(reading.total());
+        leavesOutKeys |= reading.total() == null;
         changes.add(reading);
         if (figures.hasWatch()) {
             WatchCoverage own = WatchCoverage.of(reading.key(), shown, stop, editions);
@@ -59,6 +61,11 @@ public final class Sum {
 
     public void replace(Changes readApart) {
         changes = readApart;
+    }
+
+    /** Says that it stands for more keys than it was given. */
+    public void leaveOutUnlistedKeys() {
+        leavesOutKeys = true;
     }
 
     public void hideTotal() {
@@ -84,6 +91,7 @@ public final class Sum {
                 new ArrayList<>(labels.stream().map(RowLayout::fieldColumn).toList());
         columns.addAll(figures.columns());
         columns.add(RowLayout.KEYS);
+        columns.addAll(figures.hasListedOnly() ? List.of(RowLayout.LISTED_ONLY) : List.of());
         return columns;
     }
 
@@ -103,12 +111,12 @@ public final class Sum {
         if (figures.hasWatch()) {
             figures.putWatch(cells, labels.size(), watch);
         }
-        figures.putIncomplete(cells, labels.size(), totalIsIncomplete, changeIsIncomplete);
+        figures.putIncomplete(cells, labels.size(), totalIsIncomplete, changeIsIncomplete || changes.lacksBacklog());
         if (figures.hasErrorParts() && change != null) {
             ErrorParts.put(cells, cells.length - 1 - ErrorParts.COLUMNS.size(), change, changes.roundings());
         }
         cells[cells.length - 1] = keys();
-        return cells;
+        return figures.hasListedOnly() ? Table.atEnd(cells, leavesOutKeys || changes.leavesOutKeys()) : cells;
     }
 
     public Map<String, @Nullable Object> members() {

@@ -13,7 +13,7 @@ import java.util.List;
 record Delivery(List<Item> items) {
     static final Delivery EMPTY = new Delivery(List.of());
 
-    /** A sender adds no more rows once it has so many bytes for one stream. */
+    /** A sender adds no more rows once it has so many bytes for one stream, or fewer if the credit says so. */
     static final int STREAM_BYTES = DeltaFeed.ENOUGH_BYTES;
 
     /** Less is hardly worth a message, and takes a counter microseconds when it comes with the seal. */

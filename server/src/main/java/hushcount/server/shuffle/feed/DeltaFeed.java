@@ -12,6 +12,11 @@ public interface DeltaFeed {
     /** An answer ends once it has this many bytes of rows, although more may be ready. */
     int ENOUGH_BYTES = 2 << 20;
 
+    /** The same just now. It is less if so much from every ledger would not fit the heap. */
+    default int enoughBytes() {
+        return ENOUGH_BYTES;
+    }
+
     /**
      * Fetches what follows a cursor, from whichever replica has it. The future stays open until there is something,
      * and never fails; cancel it to give up. What depends on it must not block. Pulls share requests, so ask again as

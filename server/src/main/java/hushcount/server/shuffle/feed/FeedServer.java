@@ -93,14 +93,14 @@ public final class FeedServer implements AutoCloseable {
 
     private void review(Held held) {
         for (int index = 0; index < held.asks.size(); index++) {
-            News news = newsFor(held.asks.get(index));
+            News news = newsFor(held.asks.get(index), held.streamBytes);
             if (news != null) {
                 held.note(index, news);
             }
         }
     }
 
-    private @Nullable News newsFor(Ask ask) {
+    private @Nullable News newsFor(Ask ask, int streamBytes) {
         Cursor from = ask.from();
         Source source = sources.get(from.shard());
         Cursor end = source == null ? null : source.outbox().end();
@@ -110,16 +110,16 @@ public final class FeedServer implements AutoCloseable {
         if (end.equals(from)) {
             return ask.patient() || source.leader().isPresent() ? null : News.NO_ROWS;
         }
-        return isOnDisk(ask) ? News.BACKLOG : newsOfChunks(ask, source.outbox(), end);
+        return isOnDisk(ask) ? News.BACKLOG : newsOfChunks(ask, source.outbox(), end, streamBytes);
     }
 
-    private static News newsOfChunks(Ask ask, Outbox outbox, Cursor end) {
+    private static News newsOfChunks(Ask ask, Outbox outbox, Cursor end, int streamBytes) {
         try {
             long bytes = outbox.bytesAfter(ask.from(), ask.counterShards().length);
             if (bytes < 0) {
                 return News.NO_ROWS;
             }
-            if (bytes >= Delivery.STREAM_BYTES) {
+            if (bytes >= streamBytes) {
                 return News.BACKLOG;
             }
             if (end.sealedMinute() > ask.from().sealedMinute()) {
@@ -138,18 +138,18 @@ public final class FeedServer implements AutoCloseable {
     }
 
     private void deliver(Held held) {
-        held.deliver(index -> reply(held.asks.get(index)));
+        held.deliver(index -> reply(held.asks.get(index), held.streamBytes));
     }
 
-    private @Nullable Reply reply(Ask ask) {
+    private @Nullable Reply reply(Ask ask, int streamBytes) {
         Reply cannotHelp = ask.patient() ? null : Reply.NoRows.REFUSED;
         Source source = sources.get(ask.from().shard());
         if (source == null) {
             return cannotHelp;
         }
         try {
-            Outbox.Reading reading =
-                    source.outbox().read(ask.from(), ask.counterShards(), enoughFor(ask, source.outbox()));
+            Outbox.Reading reading = source.outbox()
+                    .read(ask.from(), ask.counterShards(), Math.min(streamBytes, enoughFor(ask, source.outbox())));
             return switch (reading.relation()) {
                 case BEHIND ->
                     new Rows(reading.next(), reading.child(), source.leader().orElse(""), reading.shares());

@@ -89,6 +89,7 @@ final class HeldCredits {
 
     final class Held {
         final List<Ask> asks;
+        final int streamBytes;
         private final CompletableFuture<Delivery> delivery;
         private final @Nullable News[] news;
         private int silent;
@@ -97,6 +98,7 @@ final class HeldCredits {
         private Held(Credit credit, CompletableFuture<Delivery> delivery) {
             this.delivery = delivery;
             asks = credit.asks();
+            streamBytes = credit.streamBytes();
             news = new News[asks.size()];
             silent = asks.size();
             dueAt = thread.now() + credit.quietMillis();

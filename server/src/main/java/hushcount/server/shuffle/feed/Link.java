@@ -4,6 +4,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -41,9 +42,9 @@ final class Link {
     }
 
     /** @param onUpOrDown must only note that, and leave the links alone */
-    record Owner(String name, FeedThread thread, LongSupplier rescue, Runnable onUpOrDown) {}
+    record Owner(String name, FeedThread thread, LongSupplier rescue, IntSupplier streamBytes, Runnable onUpOrDown) {}
 
-    private record Open(List<Stream> streams, long dueAt) {}
+    private record Open(List<Stream> streams, int streamBytes, long dueAt) {}
 
     final String node;
     private final Owner owner;
@@ -117,14 +118,14 @@ final class Link {
 
     private void grant(long now) {
         int quiet = up ? quietMillis : 0;
-        Open granted = new Open(List.copyOf(streams), now + quiet);
+        Open granted = new Open(List.copyOf(streams), owner.streamBytes().getAsInt(), now + quiet);
         if (up) {
             // An open credit ends with this one, so its answer is due at once.
             downAt = Math.min(downAt, (open == null ? granted.dueAt() : now) + graceMillis);
         }
         open = granted;
         List<Ask> asks = granted.streams().stream().map(stream -> stream.ask).toList();
-        var _ = sender.grant(new Credit(owner.name(), quiet, owner.rescue().getAsLong(), asks))
+        var _ = sender.grant(new Credit(owner.name(), quiet, owner.rescue().getAsLong(), granted.streamBytes(), asks))
                 .whenCompleteAsync((delivery, _) -> receive(granted, delivery), owner.thread());
     }
 
@@ -167,7 +168,7 @@ final class Link {
             if (streams.remove(stream)) {
                 if (item.reply() instanceof Rows rows) {
                     boolean seals = rows.seals(stream.ask.from());
-                    progressAt = seals || rows.bytes() >= Delivery.STREAM_BYTES ? now : progressAt;
+                    progressAt = seals || rows.bytes() >= granted.streamBytes() ? now : progressAt;
                     comeBack |= !seals;
                 }
                 stream.receiver.accept(item.reply());

@@ -6,6 +6,7 @@ import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
 import hushcount.server.shuffle.outbox.Cursor;
 import hushcount.server.shuffle.outbox.Outbox;
+import hushcount.server.store.HeapShares;
 import hushcount.server.view.ClusterView;
 import hushcount.server.view.View;
 import hushcount.wire.ByteReader;
@@ -43,6 +44,7 @@ public final class PeerFeed implements DeltaFeed, AutoCloseable {
     private final Queue<Alarm> alarms = new PriorityQueue<>(Comparator.comparingLong(Alarm::at));
     private long topologyVersion = -1;
     private long rescue;
+    private volatile int enoughBytes = ENOUGH_BYTES;
     private int newestSeal;
     private int lastOver;
     private int blamedOver;
@@ -59,7 +61,8 @@ public final class PeerFeed implements DeltaFeed, AutoCloseable {
         thread = new FeedThread(env, "ledger-feed", this::step);
         relay = new Relay(env, peers, ownOutboxes::grant);
         sources = new Sources(peers.self());
-        Link.Owner owner = new Link.Owner(peers.self(), thread, () -> rescue, () -> linksChanged = true);
+        Link.Owner owner =
+                new Link.Owner(peers.self(), thread, () -> rescue, this::enoughBytes, () -> linksChanged = true);
         routes = new Routes(owner, peers, ownOutboxes::grant, relay);
         cluster.onChange(thread::wake);
         thread.start();
@@ -78,6 +81,11 @@ public final class PeerFeed implements DeltaFeed, AutoCloseable {
             return null;
         });
         return pull.outcome;
+    }
+
+    @Override
+    public int enoughBytes() {
+        return enoughBytes;
     }
 
     /** How a cursor relates to what one node's replica has applied. */
@@ -100,6 +108,10 @@ public final class PeerFeed implements DeltaFeed, AutoCloseable {
             return FeedThread.NEVER;
         }
         follow(view);
+        // The pulls of rows that are being counted are not open, but each ledger has one at least.
+        enoughBytes = Credit.streamBytesWithin(
+                new HeapShares(env.maxHeapBytes()).uncountedRows(),
+                Math.max(pulls.size(), view.topology().ledgers().size()));
         long now = thread.now();
         while (!alarms.isEmpty() && alarms.element().at() <= now) {
             lookAgain(alarms.remove().pull(), now);

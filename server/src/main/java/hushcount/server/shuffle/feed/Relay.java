@@ -6,6 +6,7 @@ import hushcount.server.peer.Peers;
 import hushcount.server.shuffle.feed.HeldCredits.Held;
 import hushcount.server.shuffle.feed.HeldCredits.News;
 import hushcount.server.shuffle.outbox.Cursor;
+import hushcount.server.store.HeapShares;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -26,7 +27,7 @@ final class Relay implements Sender, AutoCloseable {
     private final FeedThread thread;
     private final HeldCredits credits;
     private final Links links;
-    private final RelayCache cache = new RelayCache();
+    private final RelayCache cache;
     private final Map<Wanted, Fetch> fetches = new LinkedHashMap<>();
     private final Map<Held, @Nullable Reply[]> replies = new HashMap<>();
     private long rescue;
@@ -51,7 +52,14 @@ final class Relay implements Sender, AutoCloseable {
     Relay(Environment env, Peers peers, Sender ownOutboxes) {
         thread = new FeedThread(env, "ledger-relay", this::step);
         credits = new HeldCredits(thread, env.memoryBytes());
-        Link.Owner owner = new Link.Owner(peers.self() + " relay", thread, () -> rescue, () -> linksChanged = true);
+        HeapShares heap = new HeapShares(env.maxHeapBytes());
+        cache = new RelayCache(heap.cachedRows());
+        Link.Owner owner = new Link.Owner(
+                peers.self() + " relay",
+                thread,
+                () -> rescue,
+                () -> Credit.streamBytesWithin(heap.relayedRows(), fetches.size()),
+                () -> linksChanged = true);
         links = new Links(owner, peers, PeerMethod.ROWS, ownOutboxes);
         Sender.serve(this, PeerMethod.RELAYED_ROWS, peers);
         thread.start();
@@ -156,8 +164,9 @@ final class Relay implements Sender, AutoCloseable {
 
     private void deliver(Held held) {
         @Nullable Reply[] told = Objects.requireNonNull(replies.remove(held));
-        held.deliver(
-                index -> told[index] instanceof Rows rows ? cache.extend(held.asks.get(index), rows) : told[index]);
+        held.deliver(index -> told[index] instanceof Rows rows
+                ? cache.extend(held.asks.get(index), rows, held.streamBytes)
+                : told[index]);
     }
 
     /** A fetch outlives its waiters a little, since they come back with their next credits. */

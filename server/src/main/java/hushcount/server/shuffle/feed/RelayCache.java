@@ -11,7 +11,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The rows that a relay has fetched lately, for the nodes that ask after the first, and the counter shards of its cell. */
 final class RelayCache {
-    private static final int MOST_BYTES = 32 << 20;
     private static final int KEEP_MILLIS = 8_000;
     /** A counter shard that nobody has asked for in one to two such periods has left the cell. */
     private static final int DEMAND_MILLIS = 60_000;
@@ -27,7 +26,12 @@ final class RelayCache {
     private BitSet demand = new BitSet();
     private BitSet earlierDemand = new BitSet();
     private long demandEndsAt = Long.MIN_VALUE;
+    private final long mostBytes;
     private long bytes;
+
+    RelayCache(long mostBytes) {
+        this.mostBytes = mostBytes;
+    }
 
     /** Both are in rising order. */
     static boolean covers(int[] all, int[] some) {
@@ -66,7 +70,7 @@ final class RelayCache {
         if (pieces.putIfAbsent(new Start(ask.source(), ask.from()), new Piece(ask, rows, now)) == null) {
             bytes += rows.bytes();
         }
-        while (bytes > MOST_BYTES) {
+        while (bytes > mostBytes) {
             dropOldest();
         }
     }
@@ -80,9 +84,9 @@ final class RelayCache {
     }
 
     /** Adds the pieces that follow, up to a seal. */
-    Rows extend(Ask ask, Rows first) {
+    Rows extend(Ask ask, Rows first, int streamBytes) {
         Rows rows = first;
-        while (!rows.seals(ask.from()) && rows.bytes() < Delivery.STREAM_BYTES) {
+        while (!rows.seals(ask.from()) && rows.bytes() < streamBytes) {
             Rows later = find(ask.source(), rows.next(), ask.counterShards());
             if (later == null) {
                 break;

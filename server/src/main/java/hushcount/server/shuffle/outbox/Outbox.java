@@ -165,6 +165,11 @@ public final class Outbox implements AutoCloseable {
         return chain.segments().values().stream().mapToLong(ChunkSegment::bytes).sum();
     }
 
+    /** Without the newest segment, which a quiet shard keeps long after its rows are counted. */
+    public long waitingBytes() {
+        return Math.max(0, bytes() - SegmentMemory.SEGMENT_BYTES);
+    }
+
     /** Also fails once a reader has found damage, so that the replica starts again and makes or fetches the file anew. */
     public synchronized void append(Chunk chunk) throws IOException {
         throwIfDamaged();
@@ -279,11 +284,14 @@ public final class Outbox implements AutoCloseable {
 
     /**
      * Whether the last snapshot keeps a backlog of trimmed rows on the disk, far beyond what is usual, or any that have
-     * expired. It says so once a minute.
+     * expired. It says so once a minute, unless the disk is short: counters that catch up then need the room for their next step.
      *
      * @param costBytes what a new snapshot would write
      */
-    public synchronized boolean asksForSnapshot(long costBytes) {
+    public synchronized boolean asksForSnapshot(long costBytes, boolean diskIsShort) {
+        if (diskIsShort && bytesOnlyInSnapshot > costBytes) {
+            return true;
+        }
         Cursor end = chain.end();
         boolean needed = snapshotHoldsExpiredRows()
                 || bytesOnlyInSnapshot > SegmentMemory.SEGMENT_BYTES + costBytes + BACKLOG_FACTOR * bytes();

@@ -17,6 +17,9 @@ public final class RowSums {
     /** A chunk holds about this much. */
     public static final int CHUNK_BYTES = 1 << 20;
 
+    /** The arrays double as they grow, so they take up to this many times {@link #bytes}. */
+    public static final int HEAP_PER_BYTE = 2;
+
     /** The most that a varint of one byte holds, so that adding to a row never moves it. */
     private static final int MOST_IN_ROW = 127;
 
@@ -209,6 +212,12 @@ public final class RowSums {
             chunks.add(builder.build(at, last ? sealedMinute : at.sealedMinute(), last ? child : 0));
             at = chunks.getLast().header().next();
         } while (row < count);
+        if (bytes() > 2 * CHUNK_BYTES) {
+            // Only rows that waited for their minute come to so many, and the next cuts will not need the room.
+            rows = new byte[0];
+            hashes = new long[FEWEST_SLOTS];
+            starts = new int[FEWEST_SLOTS + 1];
+        }
         size = 0;
         slots = new int[FEWEST_SLOTS];
         count = 0;

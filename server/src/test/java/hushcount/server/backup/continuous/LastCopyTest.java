@@ -13,6 +13,7 @@ import hushcount.server.control.release.Retention;
 import hushcount.server.control.state.ControllerState;
 import hushcount.server.identity.Genesis;
 import hushcount.server.view.Day;
+import hushcount.server.view.Publication;
 import hushcount.server.view.Schedule;
 import hushcount.server.view.View;
 import java.io.IOException;
@@ -125,16 +126,18 @@ class LastCopyTest {
         }
     }
 
-    /** To a copy of the folder that may lack a day. The former folder is then out of the picture. */
+    /** To a copy of the folder that may lack a day, or only its pieces. The former folder is then out of the picture. */
     private void moveStore() throws IOException {
         MemoryBucket copy = new MemoryBucket();
         copy.objects.putAll(bucket.objects);
-        copy.namesWith(Minutes.formatDay(Minutes.day(now) - random.nextInt(4))).forEach(copy.objects::remove);
+        copy.namesWith((random.nextBoolean() ? "" : "counts/")
+                        + Minutes.formatDay(Minutes.day(now) - random.nextInt(4)))
+                .forEach(copy.objects::remove);
         Schedule schedule = live.view().schedule();
         List<Day> offloaded = schedule.days().stream()
                 .filter(day -> day.offloaded() && day.number() >= schedule.firstRetainedDay())
                 .toList();
-        if (StoreMove.objectionTo(copy, offloaded).isPresent()) {
+        if (live.objectionTo(copy, offloaded).isPresent()) {
             return;
         }
         for (Day day : offloaded) {
@@ -146,6 +149,18 @@ class LastCopyTest {
         }
         bucket.objects.keySet().retainAll(copy.objects.keySet());
         live.nameAnotherStore();
+        checked(Integer.MAX_VALUE, live::backUp);
+        live.backedUpMinute().ifPresent(this::assertEveryPieceIsThereThrough);
+    }
+
+    private void assertEveryPieceIsThereThrough(int backedUp) {
+        Day day = live.day(Minutes.day(backedUp));
+        Day asRestored = day.closedWith(new Publication(backedUp, Collections.nCopies(StoringCluster.SHARDS, 0L)));
+        assertThat(IntStream.range(0, StoringCluster.SHARDS)
+                        .filter(shard -> !day.givenUpShards().contains(shard)))
+                .allSatisfy(shard -> assertThat(new StoredDay(bucket, asRestored).find(shard))
+                        .as("what a restore finds of the minute that is called backed up")
+                        .isNotEmpty());
     }
 
     private void pass(int minutes) {

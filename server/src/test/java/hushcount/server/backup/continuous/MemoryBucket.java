@@ -19,9 +19,14 @@ import java.util.function.Predicate;
 
 /** A store's folder that can fail after some requests, and let the write that failed land later. */
 final class MemoryBucket implements Bucket {
+    interface Interlude {
+        void run() throws IOException;
+    }
+
     final NavigableMap<String, byte[]> objects = new TreeMap<>();
     final Set<String> locked = new HashSet<>();
     final Set<String> oldVersions = new HashSet<>();
+    Interlude beforeNextPut = () -> {};
     private final Map<String, byte[]> delayed = new TreeMap<>();
     private int requestsLeft = Integer.MAX_VALUE;
 
@@ -49,6 +54,9 @@ final class MemoryBucket implements Bucket {
 
     @Override
     public void put(String name, byte[] content) throws IOException {
+        Interlude interlude = beforeNextPut;
+        beforeNextPut = () -> {};
+        interlude.run();
         if (requestsLeft == 0) {
             delayed.put(name, content);
         }

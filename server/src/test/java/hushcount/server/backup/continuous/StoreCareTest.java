@@ -4,19 +4,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import hushcount.env.Environment;
 import hushcount.fixtures.Eventually;
 import hushcount.formats.Minutes;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.admin.DayBackups;
 import hushcount.server.control.PaperCluster;
+import hushcount.server.control.release.CutOffEnds;
 import hushcount.server.control.release.ExpiryGuard;
 import hushcount.server.identity.Genesis;
 import hushcount.server.settings.StoreAddress;
 import hushcount.server.view.Day;
+import hushcount.server.view.Publication;
 import java.io.IOException;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
@@ -102,6 +105,25 @@ class StoreCareTest {
         assertThat(bucket.namesWith(StoredFile.ARCHIVES)).hasSize(StoringCluster.SHARDS);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aDayWhoseEndWasCutOffStaysOnTheNodesUntilThatIsGivenUp(boolean offloadedByRelease6) throws IOException {
+        first.apply(30, true);
+        first.abandon(DAY);
+        Publication end =
+                new Publication(PaperCluster.FIRST_MINUTE + 1, Collections.nCopies(StoringCluster.SHARDS, 7L));
+        Day cutBack = first.day(DAY).withCutOff(end).withOffloaded(offloadedByRelease6);
+        first.paper.commit(first.paper.state.with(first.view().schedule().with(cutBack)));
+        first.publishThrough(Minutes.firstOf(DAY + 2));
+        first.backUp();
+        assertThat(first.day(DAY).offloaded()).isFalse();
+        assertThat(first.view().schedule().cutOffEnds()).containsExactly(end);
+
+        first.paper.commit(CutOffEnds.giveUp(first.paper.state));
+        first.backUp();
+        assertThat(first.day(DAY).offloaded()).isTrue();
+    }
+
     @Test
     void aDayLeavesTheNodesOnlyOnceItsDamagedObjectIsReplaced() throws IOException {
         first.publishThrough(Minutes.firstOf(DAY + 2));
@@ -183,21 +205,49 @@ class StoreCareTest {
         first.backUp();
         List<Day> days = List.of(first.day(DAY), first.day(DAY + 1), first.day(DAY + 2));
         MemoryBucket next = new MemoryBucket();
-        assertThat(StoreMove.objectionTo(next, days)).isPresent();
+        assertThat(first.objectionTo(next, days)).isPresent();
         for (String missed : bucket.namesWith(StoredFile.ARCHIVES)) {
             next.objects.putAll(bucket.objects);
-            assertThat(StoreMove.objectionTo(next, days)).isEmpty();
+            assertThat(first.objectionTo(next, days)).isEmpty();
+            next.objects.put(missed, new byte[Objects.requireNonNull(bucket.objects.get(missed)).length]);
+            assertThat(first.objectionTo(next, days))
+                    .as("with other bytes in " + missed)
+                    .isPresent();
             next.delete(missed);
-            assertThat(StoreMove.objectionTo(next, days)).as(missed).isPresent();
+            assertThat(first.objectionTo(next, days)).as(missed).isPresent();
         }
+    }
+
+    @Test
+    void aReplicaHasTheDayOfALossAlthoughThatWasNeverClosedThere() throws IOException {
+        StoringCluster second = successorOn(DAY);
+        second.restore(StoringCluster.planOf(Checkpoint.listIn(bucket).last(), bucket));
+        assertThat(second.objectionTo(bucket, List.of(second.day(DAY)))).isEmpty();
+        bucket.delete(bucket.namesWith(StoredFile.LOGS).getFirst());
+        assertThat(second.objectionTo(bucket, List.of(second.day(DAY)))).isPresent();
+    }
+
+    @Test
+    void aCopiedPlanOfTheOpenDayGetsItsPiecesBeforeItIsCalledBackedUp() throws IOException {
+        bucket.deleteAll("counts/");
+        first.nameAnotherStore();
+        first.backUp();
+        assertThat(first.backedUpMinute()).contains(PaperCluster.FIRST_MINUTE);
+        assertThat(bucket.namesWith(StoredFile.LOGS)).hasSize(StoringCluster.SHARDS);
+    }
+
+    @Test
+    void aNewStoreMustNotBeAnotherClustersFolder() {
+        var other = new StoringCluster(StoringCluster.genesis("test", 1), first.nextMinute(), bucket, random);
+        assertThat(other.objectionTo(bucket, List.of()).orElseThrow()).contains("backups of another cluster");
     }
 
     @Test
     void aNewStoreMustAnswerAlsoIfTheNodesHaveEveryDay() {
         MemoryBucket next = new MemoryBucket();
-        assertThat(StoreMove.objectionTo(next, List.of())).isEmpty();
+        assertThat(first.objectionTo(next, List.of())).isEmpty();
         next.failAfter(0);
-        assertThat(StoreMove.objectionTo(next, List.of()).orElseThrow()).contains("must answer");
+        assertThat(first.objectionTo(next, List.of()).orElseThrow()).contains("must answer");
     }
 
     @Test
@@ -205,7 +255,7 @@ class StoreCareTest {
         first.publishThrough(Minutes.firstOf(DAY + 1));
         first.backUp();
         MemoryBucket next = new MemoryBucket();
-        StoreMove move = new StoreMove(Environment.SYSTEM, _ -> next);
+        StoreMove move = first.moveTo(next);
         StoreAddress address = StoreAddress.parse("s3://other?region=north");
         assertThat(finalAnswerOf(move, address)).hasMessageContaining("lacks " + Minutes.formatDay(DAY));
         next.objects.putAll(bucket.objects);
@@ -297,6 +347,8 @@ class StoreCareTest {
         }
         assertThat(bucket.namesWith(ReleaseMarks.FOLDER)).isEqualTo(before);
         bucket.failAfter(3);
+        assertThat(first.mark(1, 7)).as("without the second look at the claims").isCompletedExceptionally();
+        bucket.heal();
         assertThat(first.mark(1, 7).join()).isEmpty();
         assertThat(bucket.namesWith(ReleaseMarks.FOLDER)).hasSize(2);
     }

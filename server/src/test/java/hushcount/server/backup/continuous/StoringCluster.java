@@ -142,15 +142,7 @@ final class StoringCluster {
                 bucket);
         new FolderClaim(genesis.clusterId(), marks).require(round);
         marks.tidyUp(bucket, view());
-        Optional<View.Published> open = view().newestOf(Minutes.day(nextMinute()))
-                .filter(newest -> !newest.day().closed());
-        if (open.isPresent()) {
-            uploads.storeOpen(round, open.get().day(), open.get().proof());
-            reach.noteWhole(
-                    round,
-                    new StoredDay(bucket, open.get().day())
-                            .checkpointAt(open.get().proof()));
-        }
+        new OpenDay(uploads, reach).bringUpToDate(round);
         List.of(BackupReach.Part.values()).forEach(part -> reach.noteStored(round, part));
         closedDays.bringUpToDate(round);
     }
@@ -160,6 +152,14 @@ final class StoringCluster {
         Publication release = new Publication(nextMinute() + minutes - 1, Collections.nCopies(SHARDS, digest));
         return new ReleaseMarker(Runnable::run, _ -> bucket, new FolderClaim(genesis.clusterId(), marks), marks)
                 .mark(paper.state.with(view().progress().withAgreed(release)).view());
+    }
+
+    StoreMove moveTo(Bucket next) {
+        return new StoreMove(Environment.SYSTEM, _ -> next, new FolderClaim(genesis.clusterId(), marks));
+    }
+
+    Optional<String> objectionTo(Bucket next, List<Day> lackedDays) {
+        return moveTo(next).objectionTo(next, lackedDays);
     }
 
     Optional<Integer> backedUpMinute() {

@@ -11,10 +11,13 @@ import hushcount.server.control.state.ControllerState.AuditEntry;
 import hushcount.server.identity.NodeDirectory;
 import hushcount.server.identity.Role;
 import hushcount.server.identity.Token;
+import hushcount.server.view.Incident;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -65,6 +68,24 @@ class AuditingTest {
         note(7000, "revoke-token " + "x".repeat(64));
         assertThat(Auditing.forBackup(cluster.state.audit()).size())
                 .isEqualTo(cluster.state.audit().size());
+    }
+
+    @Test
+    void incidentsAndRepeatedRetirementsPushNothingOutEither() {
+        Incident incident = new Incident(1, 2, Map.of());
+        cluster.order(new AdminRequest.AddIncident(incident));
+        note(Auditing.MOST_RECENT_ENTRIES, "retire-certificates n1");
+        for (AdminRequest order : List.of(
+                new AdminRequest.RemoveIncident(incident),
+                new AdminRequest.AddIncident(new Incident(3, 4, Map.of())))) {
+            assertThatThrownBy(() -> decide(order, Duration.ZERO)).hasMessageContaining("audit log");
+        }
+        Decision repeat = decide(new AdminRequest.RetireCertificates("n1", PaperCluster.START), Duration.ZERO);
+        assertThat(repeat.next().topology().roster().certifiedFrom()).containsKey("n1");
+        assertThat(repeat.action()).isNull();
+        assertThat(decide(new AdminRequest.RetireCertificates("n2", PaperCluster.START), Duration.ZERO)
+                        .action())
+                .isEqualTo("retire-certificates n2");
     }
 
     private void note(int times, String action) {

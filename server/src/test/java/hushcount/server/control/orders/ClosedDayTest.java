@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import hushcount.fixtures.KnownBug;
 import hushcount.formats.Json;
 import hushcount.formats.Minutes;
 import hushcount.server.admin.AdminRequest;
@@ -102,6 +103,24 @@ class ClosedDayTest {
         cluster.order(new AdminRequest.ApplyConfig(retaining(4)));
         restore(backup);
         assertThat(standing(LAST_OF_DAY)).isInstanceOf(View.Published.class);
+    }
+
+    @Test
+    @KnownBug(ids = "O3047", shownBy = "an erased day whose shards are not in yet")
+    void anErasedDayStaysPastTheRetentionUntilItsShardsAreIn() {
+        ClosedDay backup = backUp(DAY);
+        publishThrough(Minutes.lastOf(DAY + 1));
+        cluster.commit(cluster.state.with(
+                cluster.state.schedule().retainingFrom(DAY + 1).withoutDaysBefore(DAY + 1)));
+        Administration controller = new Administration(
+                cluster.state, cluster.nodeReports, Minutes.startMillis(now), false, (_, _) -> Optional.empty());
+
+        cluster.commit(controller
+                .restore(new Protocol.Restoration("root", backup, false))
+                .next());
+        assertThat(standing(LAST_OF_DAY))
+                .as("an erased day whose shards are not in yet")
+                .isEqualTo(Unreadable.PAST_RETENTION);
     }
 
     @Test
@@ -298,7 +317,8 @@ class ClosedDayTest {
         assertThat(standing(LAST_OF_DAY)).isEqualTo(Unreadable.UNKNOWN);
         restore(second);
         assertThat(standing(LAST_OF_DAY)).isEqualTo(Unreadable.UNKNOWN);
-        assertThat(standing(Minutes.lastOf(DAY - 1))).isEqualTo(Unreadable.NEVER);
+        assertThat(standing(Minutes.lastOf(DAY - 1)))
+                .isEqualTo(disksWereEmptied ? Unreadable.NEVER : Unreadable.IMPORTABLE);
         assertThat(newestInDoubt()).contains(DAY);
         restore(first);
         assertThat(newestInDoubt()).isEmpty();

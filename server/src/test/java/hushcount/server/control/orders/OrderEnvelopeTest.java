@@ -52,6 +52,21 @@ class OrderEnvelopeTest {
     }
 
     @Test
+    void aRepeatedUpdateIsKnownByItsTicketAlthoughItLeadsToAnotherFile() {
+        Ticket ticket = ticket();
+        deliver(new Protocol.NewCatalogue("root", "first", null, ticket.forContent(1), false));
+        deliver(new Protocol.NewCatalogue("root", "later", null, ticket(), false));
+
+        assertThat(deliver(new Protocol.NewCatalogue("root", "first on later", null, ticket.forContent(1), false))
+                        .status())
+                .isEqualTo(200);
+        assertThat(deliver(new Protocol.NewCatalogue("root", "other", null, ticket.forContent(2), false))
+                        .status())
+                .isEqualTo(Ticket.STALE);
+        assertThat(cluster.state.schedule().catalogue().file()).isEqualTo("later");
+    }
+
+    @Test
     void ofTwoRacingUploadsTheOneThatCannotKnowTheOthersEditionIsRefused() {
         var slow = new Protocol.NewCatalogue("root", "slow", null, ticket(), false);
         deliver(new Protocol.NewCatalogue("root", "quick", null, ticket(), false));

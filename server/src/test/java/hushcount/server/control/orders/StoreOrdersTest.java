@@ -116,6 +116,25 @@ class StoreOrdersTest {
     }
 
     @Test
+    void givingUpDaysThatOnlyTheStoreHasIsRefusedWithTheStepsThatWork() {
+        publish(1);
+        abandon();
+        new StoreOrders(cluster.state, cluster.nodeReports).requireNoDayIsOffloaded();
+        cluster.commit(cluster.state.with(cluster.state
+                .schedule()
+                .with(cluster.state.schedule().day(DAY).orElseThrow().withOffloaded(true))));
+        assertThatThrownBy(new StoreOrders(cluster.state, cluster.nodeReports)::requireNoDayIsOffloaded)
+                .hasMessageContaining("lack store.local_days");
+
+        cluster.lacking.add(5);
+        apply(STORE);
+        cluster.report((_, _) -> List.of());
+        cluster.order(new AdminRequest.GiveUpDays());
+        assertThat(cluster.state.schedule().day(DAY).orElseThrow().givenUpShards())
+                .contains(5);
+    }
+
+    @Test
     void restoredSettingsThatNameNoStoreKeepThePresentOne() {
         publish(60);
         cluster.commit(

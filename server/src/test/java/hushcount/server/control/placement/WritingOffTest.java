@@ -70,6 +70,36 @@ class WritingOffTest {
         assertThat(cluster.state.topology().ledgers()).doesNotContain(shard);
     }
 
+    @Test
+    void aNodeThatReturnsGetsTheShardAgainOnlyOnceItsWrittenOffCopyIsGone() {
+        PaperCluster three = new PaperCluster(3, 0);
+        LedgerShard lost = three.state.topology().ledgers().getFirst();
+        List<String> two = lost.placement().members().subList(0, 2);
+        String survivor = lost.placement().members().getLast();
+        three.down.addAll(two);
+        three.waitUntilGone();
+        three.order(new AdminRequest.DeclareLost(lost.id(), survivor), PaperCluster.START.toEpochMilli(), true);
+
+        three.down.clear();
+        three.withFormerCopies.addAll(two);
+        three.waitOutARestart();
+        three.settle();
+        assertThat(holdersOf(lost, three)).containsExactly(survivor);
+
+        three.withFormerCopies.clear();
+        three.settle();
+        assertThat(holdersOf(lost, three)).hasSize(3);
+    }
+
+    private static List<String> holdersOf(LedgerShard shard, PaperCluster cluster) {
+        return cluster.state
+                .topology()
+                .ledger(shard.id())
+                .orElseThrow()
+                .placement()
+                .holders();
+    }
+
     private void assertRefused(int status, AdminRequest order) {
         assertThatThrownBy(() -> give(order))
                 .isInstanceOfSatisfying(

@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Activity;
+import hushcount.privacy.Calibration;
 import hushcount.privacy.Caps;
+import hushcount.privacy.DayPlan;
 import hushcount.privacy.Fitting;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.Repeats;
 import hushcount.privacy.SelfSetting;
 import hushcount.privacy.TallyRule;
+import hushcount.privacy.adaptive.CapChooser;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.control.PaperCluster;
 import hushcount.server.control.release.Agreement;
@@ -20,6 +23,7 @@ import hushcount.server.ledger.ListenerSize;
 import hushcount.server.settings.Lateness;
 import hushcount.server.settings.Settings;
 import hushcount.server.settings.SettingsToml;
+import hushcount.server.view.Day;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
@@ -33,6 +37,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The cluster's first whole day has a plan, and the next one's is due. */
@@ -51,12 +56,15 @@ class CapPlannerTest {
     private final CapPlanner planner = new CapPlanner(
             stub(Environment.class, _ -> this.nanos),
             stub(CounterReader.class, arguments -> {
-                assertThat((int[]) arguments[3]).containsExactly(MIDNIGHT + Activity.MINUTE);
+                assertThat((int[]) arguments[3])
+                        .containsExactly(MIDNIGHT + CapChooser.MORNING, MIDNIGHT + Activity.MINUTE);
                 lookUps.add(new CompletableFuture<>());
                 return lookUps.getLast();
             }),
             cluster.nodeReports);
     private long nanos;
+    private int levelsReached = LEVELS_REACHED;
+    private long timesAsManyAsInMorning = 4;
     private long nowMillis = DUE_MILLIS;
 
     private static <T, R> T stub(Class<T> type, Function<Object[], R> answer) {
@@ -84,10 +92,10 @@ class CapPlannerTest {
     }
 
     private Parameters answeredWith(long listeners, long... tallies) {
-        LongStream levels = LongStream.range(0, Activity.LEVELS).map(level -> level < LEVELS_REACHED ? listeners : 0);
+        LongStream levels = LongStream.range(0, Activity.LEVELS).map(level -> level < levelsReached ? listeners : 0);
         lookUps.getLast()
                 .complete(LongStream.concat(levels, LongStream.of(tallies))
-                        .mapToObj(value -> new KeyCounts(1, 0, new long[] {value}))
+                        .mapToObj(value -> new KeyCounts(1, 0, new long[] {value / timesAsManyAsInMorning, value}))
                         .toList());
         return afterSeconds(0).orElseThrow();
     }
@@ -107,6 +115,28 @@ class CapPlannerTest {
         assertThat(afterSeconds(1)).isEmpty();
 
         assertThat(answeredWith(10_000).caps().points()).isBetween(4096, 8192);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"4, 120", "1000, 240"})
+    void aGuessFallsOnlyAfterADayWhoseTrafficHadBegunInTheMorning(long timesAsMany, int points) {
+        Day today = cluster.state.schedule().days().getLast();
+        Calibration guess = Calibration.of(CapChooser.firstDay(Parameters.DEFAULT));
+        Day guessed = new Day(
+                        new DayPlan(today.number(), guess, today.plan().secret()),
+                        today.lateness(),
+                        today.earliness(),
+                        false,
+                        null)
+                .orWith(today.counterShards(), today.firstMinute());
+        cluster.commit(cluster.state.with(cluster.state.schedule().with(guessed)));
+        publish(Activity.MINUTE + 1);
+        levelsReached = 1;
+        timesAsManyAsInMorning = timesAsMany;
+
+        assertThat(afterSeconds(0)).isEmpty();
+
+        assertThat(answeredWith(100_000).caps().points()).isEqualTo(points);
     }
 
     @Test

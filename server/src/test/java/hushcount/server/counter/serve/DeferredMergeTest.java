@@ -1,15 +1,18 @@
 package hushcount.server.counter.serve;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import hushcount.server.counter.file.DayContents;
 import hushcount.server.counter.file.DayLog;
 import hushcount.server.counter.file.Section.Kind;
 import hushcount.server.counter.tally.DayTally;
+import hushcount.server.store.DiskGuard;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -58,6 +61,23 @@ class DeferredMergeTest {
     @Test
     void theNextCheckpointMakesUpForAMergeThatNeverCame() throws IOException {
         assertThat(ShardDays.save(tally, log, LAST + 1).sections(Kind.RUN)).hasSize(2);
+    }
+
+    @Test
+    void neitherAMergeNorACheckpointTakesTheRoomThatIsKeptForTheLogs() throws IOException {
+        long floor = 1 << 20;
+        AtomicLong freeBytes = new AtomicLong(floor + 1000);
+        long size = Files.size(root.resolve("log"));
+        try (DayLog guarded = new DayLog(root.resolve("log"), new DiskGuard(freeBytes::get, 32 * floor))) {
+            guarded.recover();
+            assertThatIOException().isThrownBy(guarded::mergeRuns).matches(DiskGuard::ranOutOfRoom);
+            assertThatIOException().isThrownBy(() -> ShardDays.save(tally, guarded, LAST + 1));
+            assertThat(root.resolve("log")).hasSize(size);
+
+            freeBytes.addAndGet(size);
+            assertThat(ShardDays.save(tally, guarded, LAST + 1).sections(Kind.RUN))
+                    .hasSize(2);
+        }
     }
 
     @Test

@@ -2,8 +2,10 @@ package hushcount.server.raft.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import hushcount.server.raft.standing.IntactMark;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -75,6 +77,36 @@ class LogSegmentTest {
             Arrays.fill(bytes, sector, sector + SECTOR, (byte) 0);
             assertThat(read(bytes).whole()).isFalse();
         }
+    }
+
+    @Test
+    void aLongSegmentIsReadWithoutBeingHeldWhole(@TempDir Path other) throws IOException {
+        Random random = new Random(1);
+        List<Integer> lengths = new ArrayList<>();
+        LogWriter writer = new LogFiles(other, new IntactMark(other)).writer(64 << 20);
+        for (int index = 0; index < 300; index++) {
+            lengths.add(1 + random.nextInt(1 << random.nextInt(21)));
+            var data = StateMachineLogEntryProto.newBuilder()
+                    .setLogData(ByteString.copyFromUtf8("x".repeat(lengths.getLast())));
+            var entry = LogEntryProto.newBuilder().setTerm(1).setIndex(index);
+            var _ = writer.write(entry.setStateMachineLogEntry(data).build());
+        }
+        writer.sync();
+        writer.close();
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        LogSegment segment =
+                new LogFiles(other, new IntactMark(other)).segments().getFirst();
+        List<Integer> found = new ArrayList<>();
+        LogSegment.Visitor measure = (entry, _, _) ->
+                found.add(entry.getStateMachineLogEntry().getLogData().size());
+        assertThat(segment.read(measure).whole()).isTrue();
+        assertThat(found).isEqualTo(lengths);
+
+        long before = threads.getCurrentThreadAllocatedBytes();
+        var _ = segment.read((_, _, _) -> {});
+        assertThat(threads.getCurrentThreadAllocatedBytes() - before)
+                .as("each entry once, and no second copy of the file")
+                .isLessThan(Files.size(segment.file()) * 3 / 2);
     }
 
     private LogSegment.Contents read(byte[] bytes) throws IOException {

@@ -14,12 +14,19 @@ import hushcount.server.raft.link.GroupLink;
 import hushcount.server.raft.log.ReplicaFiles;
 import hushcount.server.raft.standing.GroupView;
 import hushcount.server.raft.standing.ReplicaStanding;
+import hushcount.server.store.Unprivileged;
 import io.prometheus.metrics.core.metrics.Counter;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Semaphore;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The test's thread plays a {@code Supervisor} that stalls as soon as it has started a run. */
@@ -43,6 +50,30 @@ class SoleMemberTest {
             } finally {
                 var _ = run.stop();
             }
+        }
+    }
+
+    /** Ratis takes a folder that it cannot list for an empty one, as it does while the process is short of descriptors. */
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void aFolderThatCannotBeListedKeepsItsLog(@TempDir Path root) throws Throwable {
+        try (var group = new TestGroup(Rig.ratis(root), "a")) {
+            ReplicaParts parts = partsOf(group, "a");
+            ReplicaFiles files = parts.files();
+            files.recover(() -> false);
+            files.log().appendMembers(ReplicaStanding.NOTHING, List.of("a"));
+            TermIndex last = files.recover(() -> false);
+
+            Files.setPosixFilePermissions(files.directory(), PosixFilePermissions.fromString("-wx------"));
+            try {
+                Unprivileged.call(
+                        () -> new RatisRun(parts, new NumberList(), new GroupView(group.members(), true)).stop());
+            } finally {
+                Files.setPosixFilePermissions(files.directory(), PosixFilePermissions.fromString("rwx------"));
+            }
+
+            assertThat(last).isNotEqualTo(ReplicaStanding.NOTHING);
+            assertThat(files.recover(() -> false)).isEqualTo(last);
         }
     }
 

@@ -26,6 +26,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FeedServerTest implements Peers {
     @TempDir
@@ -94,6 +96,28 @@ class FeedServerTest implements Peers {
 
     @Test
     void aPatientAskGetsOnlyTheStartOfABacklog() throws Exception {
+        Cursor from = pileUpTenChunks();
+        assertThat(chunksDelivered(new Ask(self(), from, new int[] {0, 1, 2, 3}, false)))
+                .isEqualTo(10);
+        assertThat(chunksDelivered(new Ask(self(), from, new int[] {0, 1, 2, 3}, true)))
+                .isEqualTo(3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {100, 400, 1000})
+    void theAnswersOfAllLedgersTogetherFitTheReceiversHeap(int ledgers) throws Exception {
+        long heapBytes = 32 << 20;
+        Ask ask = new Ask(self(), pileUpTenChunks(), new int[] {0, 1, 2, 3}, false);
+        Credit credit = new Credit("n2", 0, 0, Credit.streamBytesWithin(heapBytes, ledgers), List.of(ask));
+        Delivery delivery = server.grant(Credit.decode(credit.encode())).get(20, TimeUnit.SECONDS);
+
+        long chunks = ((Rows) delivery.items().getFirst().reply()).next().seq()
+                - ask.from().seq();
+        long beforeTheLastChunk = delivery.rowBytes() / chunks * (chunks - 1);
+        assertThat(ledgers * beforeTheLastChunk).isLessThanOrEqualTo(heapBytes);
+    }
+
+    private Cursor pileUpTenChunks() throws IOException {
         Cursor from = Objects.requireNonNull(other.end());
         Random random = new Random(1);
         byte[] key = new byte[100];
@@ -106,11 +130,7 @@ class FeedServerTest implements Peers {
             other.append(rows.cut(Objects.requireNonNull(other.end()), 64, from.sealedMinute(), 0)
                     .getFirst());
         }
-
-        assertThat(chunksDelivered(new Ask(self(), from, new int[] {0, 1, 2, 3}, false)))
-                .isEqualTo(10);
-        assertThat(chunksDelivered(new Ask(self(), from, new int[] {0, 1, 2, 3}, true)))
-                .isEqualTo(3);
+        return from;
     }
 
     @Override
@@ -128,12 +148,17 @@ class FeedServerTest implements Peers {
 
     /** Each cursor has a receiver of its own. */
     private CompletableFuture<Delivery> ask(Cursor from) {
-        return server.grant(
-                new Credit(from.toString(), 60_000, 0, List.of(new Ask(self(), from, new int[] {0}, false))));
+        return server.grant(new Credit(
+                from.toString(),
+                60_000,
+                0,
+                Delivery.STREAM_BYTES,
+                List.of(new Ask(self(), from, new int[] {0}, false))));
     }
 
     private long chunksDelivered(Ask ask) throws Exception {
-        Delivery delivery = server.grant(new Credit("n2", 0, 0, List.of(ask))).get(20, TimeUnit.SECONDS);
+        Delivery delivery = server.grant(new Credit("n2", 0, 0, Delivery.STREAM_BYTES, List.of(ask)))
+                .get(20, TimeUnit.SECONDS);
         return ((Rows) delivery.items().getFirst().reply()).next().seq()
                 - ask.from().seq();
     }

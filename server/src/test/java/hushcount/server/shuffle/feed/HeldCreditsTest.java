@@ -26,8 +26,8 @@ class HeldCreditsTest {
         CompletableFuture<Delivery> delivery = new CompletableFuture<>();
         FeedThread unstarted = new FeedThread(Environment.SYSTEM, "feed", () -> FeedThread.NEVER);
 
-        HeldCredits.Held held =
-                new HeldCredits(unstarted, memoryGib << 30).hold(new Credit("n2", 0, 0, asks), delivery);
+        HeldCredits.Held held = new HeldCredits(unstarted, memoryGib << 30)
+                .hold(new Credit("n2", 0, 0, Delivery.STREAM_BYTES, asks), delivery);
         IntStream.range(0, asks.size()).forEach(ask -> held.note(ask, HeldCredits.News.BACKLOG));
         held.deliver(ask -> new Rows(asks.get(ask).from(), 0, "n1", mebibyte));
 

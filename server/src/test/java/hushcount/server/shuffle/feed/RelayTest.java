@@ -48,7 +48,8 @@ class RelayTest implements Peers {
     public void register(int method, RpcHandler handler) {}
 
     private long headOfSeal(long rescue) throws Exception {
-        Credit credit = new Credit("n2", 60_000, rescue, List.of(new Ask(self(), START, new int[] {0}, false)));
+        Credit credit = new Credit(
+                "n2", 60_000, rescue, Delivery.STREAM_BYTES, List.of(new Ask(self(), START, new int[] {0}, false)));
         Delivery delivery = relay.grant(credit).get(60, TimeUnit.SECONDS);
         return ((Rows) delivery.items().getFirst().reply()).next().head();
     }

@@ -91,6 +91,21 @@ class OutboxTest {
     }
 
     @Test
+    void onAShortDiskEachTrimFreesTheRowsThatASnapshotHolds() throws IOException {
+        for (int minute = NOON; minute < NOON + 3; minute++) {
+            append(minute);
+            snapshot();
+        }
+        for (int minute = NOON; minute < NOON + 3; minute++) {
+            assertThat(outbox.asksForSnapshot(0, true)).isFalse();
+            outbox.trimThrough(minute);
+            assertThat(outbox.asksForSnapshot(0, false)).isFalse();
+            assertThat(outbox.asksForSnapshot(0, true)).isTrue();
+            snapshot();
+        }
+    }
+
+    @Test
     void aMinutesSumIsThatOfItsSlicesAlsoAfterARestart() throws IOException {
         append(NOON - 1);
         assertThat(outbox.sumsThrough(NOON)).isEmpty();

@@ -1,0 +1,41 @@
+package hushcount.formats.input.parquet;
+
+import org.apache.parquet.column.ColumnDescriptor;
+import org.apache.parquet.column.page.DataPage;
+import org.apache.parquet.column.page.DictionaryPage;
+import org.apache.parquet.column.page.PageReadStore;
+import org.apache.parquet.column.page.PageReader;
+
+/** A row group without its pages of no values. The format allows those, and the library fails on them. */
+record FilledPages(PageReadStore group) implements PageReadStore {
+    @Override
+    public PageReader getPageReader(ColumnDescriptor column) {
+        return new OfColumn(group.getPageReader(column));
+    }
+
+    @Override
+    public long getRowCount() {
+        return group.getRowCount();
+    }
+
+    private record OfColumn(PageReader pages) implements PageReader {
+        @Override
+        public DictionaryPage readDictionaryPage() {
+            return pages.readDictionaryPage();
+        }
+
+        @Override
+        public long getTotalValueCount() {
+            return pages.getTotalValueCount();
+        }
+
+        @Override
+        public DataPage readPage() {
+            DataPage page = pages.readPage();
+            while (page != null && page.getValueCount() == 0) {
+                page = pages.readPage();
+            }
+            return page;
+        }
+    }
+}

@@ -1,0 +1,3 @@
+# A2408: a printed list was misread
+
+See [A2407](A2407.md).

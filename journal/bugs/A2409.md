@@ -1,0 +1,3 @@
+# A2409: a Parquet writer's habit was misread
+
+See [A2805](A2805.md).

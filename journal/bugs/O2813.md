@@ -1,0 +1,3 @@
+# O2813: a Parquet writer's habit was misread
+
+See [A2805](A2805.md).
