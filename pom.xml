@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>hushcount</groupId>
   <artifactId>hushcount-parent</artifactId>
-  <version>6.0.0</version>
+  <version>7.0.0</version>
   <packaging>pom</packaging>
   <description>Differentially private running counts over a live event stream</description>
 

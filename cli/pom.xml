@@ -4,7 +4,7 @@
   <parent>
     <groupId>hushcount</groupId>
     <artifactId>hushcount-parent</artifactId>
-    <version>6.0.0</version>
+    <version>7.0.0</version>
   </parent>
   <artifactId>hushcount-cli</artifactId>
   <description>The hushcount command</description>

@@ -1,4 +1,4 @@
-# bin/release && docker build -f deploy/Dockerfile -t hushcount:6.0.0 target
+# bin/release && docker build -f deploy/Dockerfile -t hushcount:7.0.0 target
 FROM eclipse-temurin:25-jre
 ADD hushcount.tar.gz /opt/
 ENV PATH=/opt/hushcount/bin:$PATH

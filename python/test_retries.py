@@ -21,8 +21,8 @@ import hushcount
 EVENTS = [{"event_id": name, "time": datetime(2026, 3, 6, tzinfo=timezone.utc)} for name in "abc"]
 
 
-def results(*statuses: str) -> object:
-    return {"results": [{"status": status} for status in statuses]}
+def results(*statuses: str, write_offs: str = "1.0") -> object:
+    return {"results": [{"status": status} for status in statuses], "write_offs": write_offs}
 
 
 def self_signed(file: str) -> ssl.SSLContext:
@@ -66,6 +66,8 @@ class Retries(unittest.TestCase):
                 bodies.append(self.rfile.read(int(self.headers["Content-Length"])).splitlines())
                 self.send_response_only(status)
                 self.send_header("Content-Type", "application/json")
+                if isinstance(body, dict) and "write_offs" in body:
+                    self.send_header("Hushcount-Write-Offs", body["write_offs"])
                 if names:
                     self.send_header("Hushcount-Nodes", names)
                     self.send_header("Hushcount-Run", run)
@@ -90,6 +92,16 @@ class Retries(unittest.TestCase):
             [(verdict.status, verdict.acknowledged, verdict.may_have_counted) for verdict in verdicts],
             [("duplicate", True, False), ("capped", False, False), ("late", False, True)],
         )
+
+    def test_acknowledged_events_are_sent_again_after_a_write_off(self) -> None:
+        client = self.client(
+            (503, results("counted", "capped", "retry")),
+            (207, results("late", write_offs="2.0")),
+            (207, results("late", write_offs="2.0")),
+        )
+
+        self.assertEqual([verdict.status for verdict in client.send(EVENTS)], ["late", "capped", "late"])
+        self.assertEqual(self.bodies[2], self.bodies[0][:1])
 
     def test_a_late_event_of_an_erased_day_may_have_counted(self) -> None:
         client = self.client((207, {"results": [{"status": "late", "may_have_counted": True}, {"status": "late"}]}))

@@ -4,7 +4,7 @@
   <parent>
     <groupId>hushcount</groupId>
     <artifactId>hushcount-parent</artifactId>
-    <version>6.0.0</version>
+    <version>7.0.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>hushcount-flink</artifactId>

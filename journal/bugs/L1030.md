@@ -15,3 +15,6 @@ But the node acknowledges events of a day that it knows to be abandoned.
 verdicts the survivor has, and that order says that it may lose any that were given before it.
 
 **Test.** `EndedAccessTest.anAnswerAcknowledgesNothingOfADayThatWasAbandonedMeanwhile`.
+
+**In 7.0.0** a request's acknowledgements are withdrawn after `declare-lost` too, and all of them, since a minute may be published without the lost ones. Sending them again counts none twice. See [A2906](A2906.md), and
+`EndedAccessTest.anAnswerAcknowledgesNothingIfAShardWasDeclaredLostMeanwhile`.

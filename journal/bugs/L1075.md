@@ -11,3 +11,12 @@ whose first 5 of 100 read records were deleted looks the same as a new one that 
 
 **Tests.** `CommitReasonsTest.withoutTopicIdsNoRecordThatIsStillThereIsPassedOver` failed before, and `withoutTopicIdsWhatANewTopicHasDeletedIsReportedToo` is the expected failure. No broker before 2.8 was run.
 With the ids hidden in the connector, two of `ConnectorIT`'s cases of a new topic passed once on a real broker. A third did not: `--until-end` waits for the old end if a shorter topic replaces it before the connector has its partitions. That loses nothing, and is not fixed.
+
+## In 7.0.0
+
+Without an id, the bookmark no longer vouches for anything. Where a group has lost its offsets, all that the partition has deleted is taken for a gap, with a note that says why. So `send` fails where it cannot know, and `--refused` lets it go on.
+That costs a false gap after offsets have merely expired on such brokers. `--until-end` takes the ends again whenever it begins partitions there.
+`CommitReasonsTest.soItIsWithoutTopicIds` is the former expected failure, and passes. So do the script and its control.
+
+**Still open:** on such a broker, offsets that outlive their topic ([L2901](L2901.md)'s trigger) are trusted. `withoutTopicIdsAnOffsetThatOutlivesItsTopicIsNotTrusted` is the expected failure.
+A fix would keep the last record's hash in the commit, and read that record again at each assignment. It has not been tried.

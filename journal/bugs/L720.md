@@ -30,3 +30,5 @@ trouble. A silent node could still renew its lease, which is [L1073](L1073.md).
 **Tests.** `LastResortTest` (seeded simulation), `WritingOffTest`, `FencingTest`. Without the refusals, seeds 0 and 1 fail, and without the
 fence, 14 and 15. The property first passed without the fence: its order came while the nodes' last watch was still answered, and no judge looked
 at the minutes that an abandonment leaves unpublished.
+
+**In 7.0.0** the fence stands at every level: [L2903](L2903.md).

@@ -48,6 +48,7 @@ class Answer:
     body: dict[str, Any]
     retry_after: int = 0
     timed_out: bool = False
+    write_offs: str | None = None
 
     @property
     def may_pass(self) -> bool:
@@ -168,7 +169,12 @@ class Nodes:
             if "json" not in response.headers.get_content_type():
                 return Answer(response.status, {"detail": "this is not a hushcount answer"})
             wait = response.headers.get("Retry-After", "")
-            return Answer(response.status, json.loads(response.read()), int(wait) if wait.isdecimal() else 0)
+            return Answer(
+                response.status,
+                json.loads(response.read()),
+                int(wait) if wait.isdecimal() else 0,
+                write_offs=response.headers.get("Hushcount-Write-Offs"),
+            )
         finally:
             done.set()
             connection.close()

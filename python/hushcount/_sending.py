@@ -66,6 +66,7 @@ class _Sending:
         self._nodes = nodes
         self._lines = lines
         self._batch_bytes = _BATCH_BYTES
+        self._write_offs: set[str] = set()
 
     def settle_batch(self) -> None:
         """Gets verdicts for the first events that wait, or finds that batches must be smaller."""
@@ -74,6 +75,7 @@ class _Sending:
             body = b"\n".join(self._lines[index] for index in batch)
             answer = self._nodes.ask("/v1/events", body, "application/x-ndjson", _TIMEOUT_SECONDS)
             if "results" in answer.body:
+                self._resend_if_written_off(answer)
                 batch = self._record(batch, answer)
                 if not batch:
                     return
@@ -102,6 +104,18 @@ class _Sending:
     def _put_back(self, batch: list[int], smaller_batch_bytes: int) -> None:
         self.waiting.extendleft(reversed(batch))
         self._batch_bytes = smaller_batch_bytes
+
+    def _resend_if_written_off(self, answer: Answer) -> None:
+        """An operator's order may have dropped the events that earlier answers acknowledged."""
+        if answer.write_offs is None or answer.write_offs in self._write_offs:
+            return
+        if self._write_offs:
+            for index, verdict in enumerate(self.verdicts):
+                if verdict and verdict.acknowledged:
+                    self.verdicts[index] = None
+                    self.in_doubt.add(index)
+                    self.waiting.append(index)
+        self._write_offs.add(answer.write_offs)
 
     def _record(self, batch: list[int], answer: Answer) -> list[int]:
         """Returns those that still have no verdict."""

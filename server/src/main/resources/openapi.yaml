@@ -17,7 +17,9 @@ paths:
   /v1/events:
     post:
       summary: Send events and get a verdict for each (role ingest)
-      description: Up to 100,000 events and 16 MiB. The body may have Content-Encoding gzip.
+      description: >-
+        Up to 100,000 events and 16 MiB. The body may have Content-Encoding gzip. Verdicts come with the header Hushcount-Write-Offs,
+        whose text changes when an operator has given up acknowledged events. Sending those again counts none twice.
       parameters:
         - {name: refusals_ok, in: query, description: "Answer 200 in place of 207, for log shippers that would send again.", schema: {type: boolean, default: false}}
         - $ref: "#/components/parameters/csv"
@@ -40,8 +42,8 @@ paths:
       summary: The cluster's id (role ingest)
       responses:
         "200":
-          description: For producers that keep a position for each cluster, as the Kafka connector does.
-          content: {application/json: {schema: {type: object, required: [cluster], properties: {cluster: {type: string}}}}}
+          description: For producers that keep a position for each cluster, as the Kafka connector does. The run tells a cluster from one that was restored from its backup.
+          content: {application/json: {schema: {type: object, required: [cluster, run], properties: {cluster: {type: string}, run: {type: string}}}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/ingest/clock:
     get:
@@ -133,6 +135,7 @@ paths:
       description: NDJSON unless another format is asked for. Its since must lie within the release's day.
       parameters:
         - {name: error_parts, in: query, description: "Adds the part_ columns of the change or, without since, of the total.", schema: {type: boolean}}
+        - {name: as_published, in: query, description: Keeps records hidden that were released after this minute., schema: {type: boolean, default: false}}
         - {name: with_minute, in: query, description: Puts the minute in each row., schema: {type: boolean, default: false}}
         - {name: minute, in: path, required: true, schema: {type: string}, example: latest}
         - $ref: "#/components/parameters/since"
@@ -149,7 +152,7 @@ paths:
       summary: Releases as they are published, without gaps (role analyst)
       description: >-
         It starts at from, by default the next minute, and ends at to, by default never. It breaks if its node cannot reach the
-        controller, or at a lost minute that may yet be restored.
+        controller, or at a lost minute that may yet be restored. A range that holds a day which can still be imported gives 404.
       parameters:
         - $ref: "#/components/parameters/from"
         - $ref: "#/components/parameters/to"
@@ -369,9 +372,11 @@ paths:
   /v1/incidents:
     get:
       summary: The incidents that mark figures as incomplete (role analyst)
+      parameters:
+        - {name: key, in: query, description: "The fields of the one key that the reader copies, with commas between them.", schema: {type: string}}
       responses:
         "200":
-          description: A condition that names what the token may not see is left out.
+          description: Those that can mark a key within the token's scope. A condition that names what the token may not see is left out.
           content:
             application/json:
               schema:
@@ -387,6 +392,49 @@ paths:
                         first_minute: {$ref: "#/components/schemas/Time"}
                         last_minute: {$ref: "#/components/schemas/Time"}
                         where: {type: object, additionalProperties: {type: string}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/days:
+    get:
+      summary: How far each day is published, for a reader who keeps a copy (role analyst)
+      parameters:
+        - {name: from, in: query, description: The first date., schema: {type: string}}
+      responses:
+        "200":
+          description: The retained days that have a release, in order.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [cluster, sees_ahead, expired_through, in_doubt, days]
+                additionalProperties: false
+                properties:
+                  cluster: {description: Its id., type: string}
+                  sees_ahead: {description: Whether no embargo binds the token., type: boolean}
+                  expired_through: {description: The last date that is past the retention., type: [string, "null"]}
+                  in_doubt: {description: The newest date of which a restore may yet bring back releases., type: [string, "null"]}
+                  days:
+                    type: array
+                    items:
+                      type: object
+                      required: [first_minute, last_minute, ended, given_up, keys]
+                      additionalProperties: false
+                      properties:
+                        first_minute: {$ref: "#/components/schemas/Time"}
+                        last_minute: {$ref: "#/components/schemas/Time"}
+                        ended: {description: False while the day is open or in doubt., type: boolean}
+                        given_up: {description: "Whether a part of the day is lost, so that it cannot be read whole.", type: boolean}
+                        keys:
+                          description: The main key and then the rollups, without the watch list.
+                          type: array
+                          items:
+                            type: object
+                            required: [fields, minutes_per_release, from_catalogue, filtered_by]
+                            additionalProperties: false
+                            properties:
+                              fields: {type: array, items: {type: string}}
+                              minutes_per_release: {type: integer}
+                              from_catalogue: {type: boolean}
+                              filtered_by: {type: array, items: {type: string}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/catalogue/records:
     get:
@@ -453,7 +501,7 @@ paths:
           application/x-ndjson: {}
           application/json:
             schema: {type: [array, object]}
-            example: {track: b-side, title: Velvet Highway, artist: Low Tide}
+            example: {track: b-side, title: Velvet Highway, artist: Low Tide, released: "2024"}
       responses:
         "200": {$ref: "#/components/responses/Catalogue"}
         default: {$ref: "#/components/responses/Problem"}

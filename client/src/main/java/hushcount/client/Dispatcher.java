@@ -31,6 +31,7 @@ final class Dispatcher {
     private final long deadlineMillis;
     private final long stuckAfterMillis;
     private final RouteKeeper routes;
+    private final Receipts receipts;
     private final FieldCheck fieldCheck;
     private final Lanes lanes;
     private final Pacer pacer;
@@ -57,6 +58,7 @@ final class Dispatcher {
         stuckAfterMillis = millisOf(limits.stuckAfter());
         routes = new RouteKeeper(transport, inbox, route);
         shards = routes.shards();
+        receipts = new Receipts(routes, clockMillis);
         Stamper stamper = new Stamper(producer);
         doors = new Doors(transport, inbox, clockMillis, producer);
         detours = new Detours(doors::ingest, node -> new Door(transport, inbox, clockMillis, node), inbox, clockMillis);
@@ -89,6 +91,7 @@ final class Dispatcher {
         unfinished.add(submission);
         pace.accepted(submission.verdicts.size());
         var unused = submission.result.whenComplete((verdicts, failure) -> unfinished.remove(submission));
+        var unusedToo = submission.judged.thenAccept(receipts::add);
         contents.runs().forEach(run -> lanes.add(new PendingRun(submission, run)));
         if (!contents.unread().isEmpty()) {
             fieldCheck.hold(new UnreadEvents(submission, contents));
@@ -107,6 +110,7 @@ final class Dispatcher {
             throw new IngestException(problem);
         }
         followRoute();
+        receipts.step();
         routes.refreshIfDue(now);
         fieldCheck.step(shards.route().fields(), now);
         if (!isIdle() && now >= nextScanMillis) {
@@ -169,7 +173,9 @@ final class Dispatcher {
     @SuppressWarnings("ReferenceEquality") // comparing contents would walk every shard at every step
     private void followRoute() {
         if (routes.shards() != shards) {
+            RouteTable earlier = shards.route();
             shards = routes.shards();
+            receipts.withdrawIfWrittenOff(unfinished, earlier, shards.route());
             lanes.follow(shards);
             pacer.setNodes(doors.follow(shards.route()));
         }

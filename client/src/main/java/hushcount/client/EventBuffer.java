@@ -195,10 +195,13 @@ public final class EventBuffer {
         size++;
     }
 
-    /** An event's verdict, which it may have long before the buffer's future completes; until then {@code retry}. */
+    /**
+     * An event's verdict, which it may have long before the buffer's future completes; until then {@code retry}. An acknowledgement
+     * can still be {@linkplain Verdicts#withdrawAcknowledgements withdrawn}.
+     */
     public Verdict verdictSoFar(int index) {
         Verdicts verdicts = soFar;
-        // A verdict is one byte that changes once, so a read that races with it is merely late.
+        // A verdict is one byte, so a read that races with it is merely late.
         return verdicts == null ? Verdict.RETRY : verdicts.verdict(index);
     }
 

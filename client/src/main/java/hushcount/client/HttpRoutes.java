@@ -58,7 +58,7 @@ final class HttpRoutes {
     CompletableFuture<Served> fetch(URI url, Duration timeout) {
         HttpRequest request = HttpRequest.newBuilder(NodeUrls.at(url, RouteTable.HTTP_PATH))
                 .header("Authorization", "Bearer " + token)
-                .header("Accept", RouteTable.WITH_CELLS + ", */*")
+                .header("Accept", RouteTable.WITH_RESCUE + ", " + RouteTable.WITH_CELLS + ", */*")
                 .header(Greeting.DIALLED_HEADER, url.getHost() + ":" + url.getPort())
                 .build();
         var response = http.sendAsync(request, BodyHandlers.ofInputStream());

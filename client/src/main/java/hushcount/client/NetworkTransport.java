@@ -104,7 +104,10 @@ final class NetworkTransport implements Transport, AutoCloseable {
                 : connection(asked.get((turn - round) % asked.size()))
                         .call(
                                 Ingest.ROUTE_METHOD,
-                                new ByteWriter().writeLong(known.version()).toByteArray(),
+                                new ByteWriter()
+                                        .writeLong(known.version())
+                                        .writeByte(RouteTable.FORMAT_WITH_RESCUE)
+                                        .toByteArray(),
                                 ROUTE_TIMEOUT)
                         .thenApply(other -> other.length == 0 ? known : RouteTable.decode(other));
     }

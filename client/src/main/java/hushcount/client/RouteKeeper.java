@@ -23,6 +23,7 @@ final class RouteKeeper {
     private final Executor inbox;
     private volatile ShardIndex shards;
     private long askedMillis;
+    private long currentAtMillis;
     private boolean fetching;
     private long gapMillis = LONGEST_GAP_MILLIS;
     private int refusals;
@@ -45,6 +46,11 @@ final class RouteKeeper {
     @Nullable
     String fatalProblem() {
         return fatalProblem;
+    }
+
+    /** When the last question was asked that a node answered with this route. */
+    long currentAtMillis() {
+        return currentAtMillis;
     }
 
     void doubt() {
@@ -76,6 +82,9 @@ final class RouteKeeper {
             }
         } else {
             take(fetched);
+            if (olderAnswers == 0) {
+                currentAtMillis = askedMillis;
+            }
         }
     }
 

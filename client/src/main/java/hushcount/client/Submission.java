@@ -17,6 +17,8 @@ final class Submission {
     final long sentMillis;
     final boolean followsRoute;
     final Verdicts verdicts;
+    /** Completes on the dispatcher's thread, once no event waits for a ledger. {@link Receipts} then completes the result. */
+    final CompletableFuture<Submission> judged = new CompletableFuture<>();
     /** Completes on the dispatcher's thread, after which nothing changes the verdicts. */
     final CompletableFuture<Verdicts> result = new CompletableFuture<>();
 
@@ -71,7 +73,7 @@ final class Submission {
         releaseMemory.accept(chargedBytes - stillCharged);
         chargedBytes = stillCharged;
         if (isDone()) {
-            result.complete(verdicts);
+            judged.complete(this);
         }
     }
 
@@ -81,5 +83,6 @@ final class Submission {
             result.completeExceptionally(failure);
         }
         settle(unjudged, 0);
+        result.complete(verdicts);
     }
 }

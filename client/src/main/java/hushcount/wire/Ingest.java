@@ -14,7 +14,7 @@ public final class Ingest {
 
     /**
      * Answers an empty request with an encoded {@link RouteTable} that has no cells. Given the version that the caller has, it
-     * answers with a whole table if there is a newer one, and else with nothing.
+     * answers with a whole table if there is a newer one, and else with nothing. The newest format that the caller reads may follow.
      */
     public static final int ROUTE_METHOD = 2;
 

@@ -15,17 +15,28 @@ import java.util.Set;
  * @param fields the fields that every event needs
  * @param shards in the order of their ranges, which tile the hash space
  * @param cells sets of nodes whose requests should share {@link Envelope}s; none in a small cluster
+ * @param lastRescue the last version before an operator let some shard go on from one surviving replica; 0 if none has, or if the
+ *     node's release does not tell
  */
 public record RouteTable(
-        long version, IdHasher hasher, List<String> fields, List<Shard> shards, List<List<Node>> cells) {
+        long version,
+        IdHasher hasher,
+        List<String> fields,
+        List<Shard> shards,
+        List<List<Node>> cells,
+        long lastRescue) {
     /** Where a node serves {@link #encode} over HTTP, to the ingest role. */
     public static final String HTTP_PATH = "/v1/ingest/route";
 
     /** What a client that can read a table with cells accepts over HTTP. */
     public static final String WITH_CELLS = "application/vnd.hushcount.route.v2";
 
-    private static final int FORMAT = 1;
-    private static final int FORMAT_WITH_CELLS = 2;
+    /** The same for {@link #lastRescue}. */
+    public static final String WITH_RESCUE = "application/vnd.hushcount.route.v3";
+
+    public static final int FORMAT = 1;
+    public static final int FORMAT_WITH_CELLS = 2;
+    public static final int FORMAT_WITH_RESCUE = 3;
 
     /** A node and the address of its binary ingest port. */
     public record Node(String id, String host, int port) {
@@ -72,11 +83,33 @@ public record RouteTable(
 
     /** One without cells. */
     public RouteTable(long version, IdHasher hasher, List<String> fields, List<Shard> shards) {
-        this(version, hasher, fields, shards, List.of());
+        this(version, hasher, fields, shards, List.of(), 0);
     }
 
     public RouteTable withCells(List<List<Node>> others) {
-        return new RouteTable(version, hasher, fields, shards, others);
+        return new RouteTable(version, hasher, fields, shards, others, lastRescue);
+    }
+
+    /** Without what a client cannot read that knows no later format. */
+    public RouteTable forFormat(int newest) {
+        return new RouteTable(
+                version,
+                hasher,
+                fields,
+                shards,
+                newest >= FORMAT_WITH_CELLS ? cells : List.of(),
+                newest >= FORMAT_WITH_RESCUE ? lastRescue : 0);
+    }
+
+    /**
+     * Whether acknowledged events may have been dropped since an earlier table was current. A shard's id goes only when a day is
+     * abandoned, since a split keeps it.
+     */
+    public boolean showsWriteOffSince(RouteTable earlier) {
+        Set<Integer> ids = new HashSet<>();
+        shards.forEach(shard -> ids.add(shard.id));
+        return (lastRescue != 0 && lastRescue >= earlier.version)
+                || !earlier.shards.stream().allMatch(shard -> ids.contains(shard.id));
     }
 
     /** Every node that holds a replica. */
@@ -88,9 +121,8 @@ public record RouteTable(
     }
 
     public byte[] encode() {
-        ByteWriter out = new ByteWriter()
-                .writeByte(cells.isEmpty() ? FORMAT : FORMAT_WITH_CELLS)
-                .writeLong(version);
+        int format = lastRescue != 0 ? FORMAT_WITH_RESCUE : cells.isEmpty() ? FORMAT : FORMAT_WITH_CELLS;
+        ByteWriter out = new ByteWriter().writeByte(format).writeLong(version);
         out.writeLong(hasher.listenerK0()).writeLong(hasher.listenerK1());
         out.writeLong(hasher.eventK0()).writeLong(hasher.eventK1());
         EventBatch.writeFields(out, fields);
@@ -99,17 +131,20 @@ public record RouteTable(
             out.writeVarint(shard.id).writeLong(shard.range.first()).writeLong(shard.range.last());
             writeNodes(out, shard.replicas);
         }
-        if (!cells.isEmpty()) {
+        if (format >= FORMAT_WITH_CELLS) {
             out.writeVarint(cells.size());
             cells.forEach(cell -> writeNodes(out, cell));
+        }
+        if (format >= FORMAT_WITH_RESCUE) {
+            out.writeLong(lastRescue);
         }
         return out.writeInt(Crc.of(out.array(), 0, out.size())).toByteArray();
     }
 
     public static RouteTable decode(byte[] bytes) {
         ByteReader in = new ByteReader(bytes);
-        boolean hasCells = bytes.length > 0 && bytes[0] == FORMAT_WITH_CELLS;
-        in.expectVersion(hasCells ? FORMAT_WITH_CELLS : FORMAT, "the route table");
+        int format = bytes.length > 0 && bytes[0] > FORMAT && bytes[0] <= FORMAT_WITH_RESCUE ? bytes[0] : FORMAT;
+        in.expectVersion(format, "the route table");
         long version = in.readLong();
         IdHasher hasher = new IdHasher(in.readLong(), in.readLong(), in.readLong(), in.readLong());
         List<String> fields = EventBatch.readFields(in);
@@ -119,14 +154,15 @@ public record RouteTable(
             shards.add(new Shard(in.readVarint(), new HashRange(in.readLong(), in.readLong()), readNodes(in, known)));
         }
         List<List<Node>> cells = new ArrayList<>();
-        for (int left = hasCells ? in.readCount() : 0; left > 0; left--) {
+        for (int left = format >= FORMAT_WITH_CELLS ? in.readCount() : 0; left > 0; left--) {
             cells.add(readNodes(in, known));
         }
+        long lastRescue = format >= FORMAT_WITH_RESCUE ? in.readLong() : 0;
         if (Crc.of(bytes, 0, in.position()) != in.readInt()) {
             throw new MalformedException("the route table has a wrong checksum");
         }
         in.expectEnd();
-        return new RouteTable(version, hasher, fields, shards, cells);
+        return new RouteTable(version, hasher, fields, shards, cells, lastRescue);
     }
 
     private static void writeNodes(ByteWriter out, List<Node> nodes) {

@@ -29,6 +29,7 @@ public final class Verdicts {
     private int @Nullable [] minutes;
     private String @Nullable [] invalidReasons;
     private @Nullable BitSet forgotten;
+    private boolean withdrawn;
 
     public Verdicts(int size) {
         codes = new byte[size];
@@ -74,6 +75,21 @@ public final class Verdicts {
             forgotten = new BitSet(codes.length);
         }
         forgotten.set(index);
+    }
+
+    /** Turns each acknowledgement so far into {@link Verdict#RETRY}, since an operator's order may have dropped its event. */
+    public void withdrawAcknowledgements() {
+        for (int index = 0; index < codes.length; index++) {
+            if (verdict(index).acknowledged()) {
+                set(index, Verdict.RETRY);
+                withdrawn = true;
+            }
+        }
+    }
+
+    /** Whether some events have {@link Verdict#RETRY} because of {@link #withdrawAcknowledgements}. It does not go on the wire. */
+    public boolean hasWithdrawn() {
+        return withdrawn;
     }
 
     /** How many events have this verdict. */

@@ -71,6 +71,36 @@ class DispatcherTest {
     }
 
     @ParameterizedTest
+    @MethodSource("seeds")
+    void noFutureThatOutlastsAWriteOffAcknowledgesADroppedEvent(int seed) {
+        Simulation sim = new Simulation(seed, 3, 2 + seed % 7, null);
+        sim.latencyMillis = _ -> 1 << sim.random.nextInt(9);
+        sim.ledgers.busyShards.add(0);
+        List<Submission> submissions = new ArrayList<>();
+        for (int round = 0; round < 5; round++) {
+            submissions.add(sim.send(100));
+            sim.run(sim.random.nextInt(400));
+        }
+        sim.run(10_000 + sim.random.nextInt(60_000));
+        sim.ledgers.writeOff(seed % 2 == 0);
+        submissions.forEach(sim::await);
+
+        List<Long> kept = sim.ledgers.counted.stream().map(Counted::timeMillis).toList();
+        for (Submission submission : submissions) {
+            Verdicts verdicts = submission.result.join();
+            assertThat(verdicts.hasWithdrawn()).isTrue();
+            assertThat(IntStream.range(0, verdicts.size())
+                            .filter(event -> verdicts.verdict(event).acknowledged())
+                            .mapToObj(event -> verdicts.minuteStart(event).toEpochMilli()))
+                    .allMatch(kept::contains);
+        }
+        Submission later = sim.send(100);
+        sim.await(later);
+        assertThat(later.result.join().count(Verdict.COUNTED)).isEqualTo(100);
+        assertThat(sim.heldBytes).isZero();
+    }
+
+    @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aBusyLaneGathersUnlessItsCallerIsOutOfMemory(boolean outOfMemory) {
         Simulation sim = new Simulation(1, 3, 1, null);

@@ -70,7 +70,8 @@ final class FakeLedgers {
     }
 
     synchronized void needFields(String... fields) {
-        route = new RouteTable(route.version(), HASHER, List.of(fields), route.shards(), route.cells());
+        route = new RouteTable(
+                route.version(), HASHER, List.of(fields), route.shards(), route.cells(), route.lastRescue());
     }
 
     synchronized void split(int position) {
@@ -79,7 +80,19 @@ final class FakeLedgers {
         List<HashRange> halves = parent.range().split(2);
         shards.set(position, new Shard(parent.id(), halves.getFirst(), parent.replicas()));
         shards.add(position + 1, place(shards.size(), halves.getLast()));
-        route = new RouteTable(route.version() + 1, HASHER, route.fields(), shards, route.cells());
+        route = new RouteTable(route.version() + 1, HASHER, route.fields(), shards, route.cells(), route.lastRescue());
+    }
+
+    /** Forgets all that was counted, as {@code abandon-day} does, or at worst {@code declare-lost}. */
+    synchronized void writeOff(boolean abandons) {
+        counted.clear();
+        fingerprints.clear();
+        busyShards.clear();
+        List<Shard> shards = route.shards().stream()
+                .map(shard -> abandons ? place(shard.id() + route.shards().size(), shard.range()) : shard)
+                .toList();
+        route = new RouteTable(
+                route.version() + 1, HASHER, route.fields(), shards, route.cells(), abandons ? 0 : route.version());
     }
 
     /** Elects another leader for every shard that the node leads. */
@@ -102,8 +115,8 @@ final class FakeLedgers {
         Shard shard = route.shards().stream()
                 .filter(each -> each.id() == part.shard())
                 .findAny()
-                .orElseThrow();
-        if (!batch.validate(shard.range()) || !batch.fields().containsAll(route.fields())) {
+                .orElse(null);
+        if (shard == null || !batch.validate(shard.range()) || !batch.fields().containsAll(route.fields())) {
             return new Ingest.StaleRoute();
         }
         if (!node.equals(leaders.get(shard.id()))) {

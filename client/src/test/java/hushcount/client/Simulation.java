@@ -122,7 +122,7 @@ final class Simulation implements Transport {
 
     /** Runs until the submission is done, and returns how long it took. */
     long await(Submission submission) {
-        while (!submission.isDone()) {
+        while (!submission.result.isDone()) {
             if (now - submission.sentMillis > 120_000) {
                 throw new AssertionError("no verdict after two minutes");
             }

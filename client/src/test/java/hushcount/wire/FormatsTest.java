@@ -210,6 +210,15 @@ class FormatsTest {
     }
 
     @Test
+    void onlyAClientThatCanReadOfARescueIsTold() {
+        RouteTable rescued = new RouteTable(10, HASHER, FIELDS, route().shards(), List.of(), 9);
+        assertThat(RouteTable.decode(rescued.forFormat(3).encode())).isEqualTo(rescued);
+        assertThat(rescued.forFormat(2).encode()[0]).isEqualTo((byte) 1);
+        assertThat(rescued.showsWriteOffSince(route())).isTrue();
+        assertThat(rescued.showsWriteOffSince(rescued.forFormat(2))).isFalse();
+    }
+
+    @Test
     void aDamagedEnvelopeIsRefusedOrDecodes() {
         Envelope.Letter letter = new Envelope.Letter("n1", 8000, Payload.of(answer()));
         Mutations.fuzz(new Envelope(0, List.of(letter, letter)).encode().toByteArray(), bytes -> {

@@ -213,9 +213,7 @@ public final class AdminCommand {
         try (DirectoryLock _ = DirectoryLock.acquire(folder)) {
             ControllerCopies.requireState(node);
             try (DeclareDead peers = new DeclareDead(node)) {
-                if (peers.callRoll().controllerLeads()) {
-                    throw new Failure("the controller has a leader, so it is not lost. Start this node again.");
-                }
+                peers.requireFullestSurvivor(ControllerCopies.logEnd(node));
             }
             new OfflineOrders(node).note(Instant.now(), config.self().id(), "declare-controller-lost");
             RosterKeeper.declareControllerLost(config, node.roster());

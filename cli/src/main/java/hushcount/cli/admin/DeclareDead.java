@@ -1,5 +1,8 @@
 package hushcount.cli.admin;
 
+import java.util.Comparator;
+import hushcount.server.control.orders.SurvivorCheck;
+import hushcount.server.raft.LogEnd;
 import hushcount.cli.api.Deadline;
 import hushcount.cli.api.Failure;
 import hushcount.cli.setup.ClusterDirectory;
@@ -32,7 +35,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListSet;
 import javax.net.ssl.SSLContext;
 
-/** Repeats the operator's word to every node, under one node's certificate, until every group has a leader. */
+/** Speaks to every node without the controller, under one node's certificate: it asks who is left, and repeats the operator's word. */
 final class DeclareDead implements AutoCloseable {
     private static final Duration FOR_ANSWER = Duration.ofSeconds(3);
     /** A process's first handshakes can be slow. Connections to dead nodes fail long before this. */
@@ -43,6 +46,7 @@ final class DeclareDead implements AutoCloseable {
     private final OfflineOrders audit;
     private final String self;
     private final Roster roster;
+    private final SSLContext tls;
     private final Map<String, RpcConnection> nodes = new LinkedHashMap<>();
     private final Set<String> rejecting = new ConcurrentSkipListSet<>();
 
@@ -51,11 +55,15 @@ final class DeclareDead implements AutoCloseable {
         audit = new OfflineOrders(folder);
         self = config.self().id();
         roster = RosterKeeper.load(config, folder.roster());
-        SSLContext tls = TlsFiles.load(folder.tls());
-        for (NodeAddress node : roster.nodes()) {
-            nodes.put(
+        tls = TlsFiles.load(folder.tls());
+        connectTo(roster);
+    }
+
+    private void connectTo(Roster known) {
+        for (NodeAddress node : known.nodes()) {
+            nodes.computeIfAbsent(
                     node.id(),
-                    new RpcConnection(InetSocketAddress.createUnresolved(node.host(), node.peerPort()), tls));
+                    _ -> new RpcConnection(InetSocketAddress.createUnresolved(node.host(), node.peerPort()), tls));
         }
     }
 
@@ -86,6 +94,36 @@ final class DeclareDead implements AutoCloseable {
                 silent,
                 2 * controller.stream().filter(silent::contains).count() < controller.size(),
                 List.copyOf(rejecting));
+    }
+
+    /** Fails unless the controller has no leader, and no running node's copy of it reaches further than this stopped node's. */
+    void requireFullestSurvivor(LogEnd own) {
+        if (callRoll().controllerLeads()) {
+            throw new Failure("the controller has a leader, so it is not lost. Start this node again.");
+        }
+        // A node that is behind may not know of members that have joined since.
+        ask(nodes.keySet(), PeerMethod.ROSTER, roster.version()).values().stream()
+                .filter(newer -> newer.length > 0)
+                .forEach(newer -> connectTo(Json.read(newer, Roster.class)));
+        Set<String> running = new TreeSet<>(
+                ask(nodes.keySet(), PeerMethod.ROSTER, roster.version()).keySet());
+        running.addAll(rejecting);
+        Map<String, byte[]> reports =
+                ask(running, PeerMethod.TESTIFY, SurvivorCheck.Question.ABOUT_THE_CONTROLLER, FOR_FIRST_ANSWER);
+        running.removeAll(reports.keySet());
+        if (!running.isEmpty()) {
+            throw new Failure("these nodes run, but did not say how much of the controller they hold: "
+                    + String.join(", ", running) + ". Nothing was changed. Try again, or stop them.");
+        }
+        reports.values().stream()
+                .map(report -> Json.read(report, SurvivorCheck.CopyReport.class))
+                .max(Comparator.comparing(SurvivorCheck.CopyReport::end))
+                .filter(fullest -> fullest.end().compareTo(own) > 0)
+                .ifPresent(fullest -> {
+                    throw new Failure(
+                            "%s holds more of the controller than %s does, so nothing was changed. Start %2$s again, stop %1$s, and give the order there."
+                                    .formatted(fullest.node(), self));
+                });
     }
 
     void run(List<String> dead, boolean moved, Duration patience) throws IOException {

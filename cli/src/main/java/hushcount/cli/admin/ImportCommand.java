@@ -2,10 +2,8 @@ package hushcount.cli.admin;
 
 import hushcount.cli.api.Api;
 import hushcount.cli.api.Failure;
-import hushcount.cli.api.LocalPaths;
 import hushcount.cli.local.LocalCluster;
 import hushcount.cli.replay.PastEvents;
-import hushcount.cli.send.FileSource;
 import hushcount.cli.send.LayoutOptions;
 import hushcount.cli.send.Progress;
 import hushcount.cli.send.RefusalOptions;
@@ -21,7 +19,6 @@ import hushcount.server.bucket.S3Bucket;
 import hushcount.server.bucket.StoreCredentials;
 import hushcount.server.identity.Genesis;
 import hushcount.server.identity.Role;
-import hushcount.server.settings.StoreAddress;
 import hushcount.server.tls.Certificates;
 import hushcount.wire.Verdict;
 import java.io.IOException;
@@ -33,13 +30,15 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.ParentCommand;
-import picocli.CommandLine.TypeConversionException;
 
 @Command(
         name = "import",
@@ -75,6 +74,19 @@ final class ImportCommand implements Callable<Integer> {
     @Option(names = "--dry-run", description = "Import nothing, and print how many events each day has.")
     boolean dryRun;
 
+    @Option(
+            names = "--leave-out",
+            paramLabel = "PATTERN",
+            description = "Neither read nor miss the files or folders with this name, such as 'backup' or '*.avro'.")
+    List<String> leftOut = List.of();
+
+    @Option(
+            names = "--accept",
+            paramLabel = "DAY",
+            split = ",",
+            description = "Import this day although it has no events, or many invalid records.")
+    List<LocalDate> accepted = List.of();
+
     @Mixin
     RefusalOptions refused = new RefusalOptions();
 
@@ -95,12 +107,8 @@ final class ImportCommand implements Callable<Integer> {
         if (from.isAfter(to)) {
             throw Failure.misuse("--from is after --to");
         }
-        List<FileSource> sources = localFiles();
-        List<BucketFiles> buckets = new ArrayList<>();
-        for (String address : files.stream().filter(StoreAddress::isMeantBy).toList()) {
-            buckets.add(BucketFiles.find(
-                    address, store -> new S3Bucket(store, new StoreCredentials(System::getenv, null))));
-        }
+        ImportInput input = new ImportInput(
+                files, leftOut, store -> new S3Bucket(store, new StoreCredentials(System::getenv, null)));
         Api cluster = admin.connection.api(Role.OPERATOR);
         Genesis genesis = new ClusterDirectory(dir).template().genesis();
         if (!genesis.clusterId().equals(BackupFolder.contentsOf(cluster).cluster())) {
@@ -108,43 +116,31 @@ final class ImportCommand implements Callable<Integer> {
         }
         ImportOutlook outlook =
                 Json.MAPPER.treeToValue(cluster.admin(new AdminRequest.CheckImport(from, to)), ImportOutlook.class);
-        try (Refusals refusals = refused.open(sources);
+        ImportRecord record = new ImportRecord(
+                new ClusterDirectory(dir).admin(), outlook.settings().store() != null);
+        record.requireNoneOf(days().stream()
+                .filter(day -> !outlook.imported().containsKey(day))
+                .toList());
+        for (LocalDate day : outlook.imported().keySet()) {
+            record.add(day);
+        }
+        try (Refusals refusals = refused.open(input.files());
                 PastEvents events = new PastEvents(outlook.settings(), genesis, totals, refusals)) {
             RowRules rules = RowRules.fixed(layout, outlook.settings().privacy().fields(), true);
-            events.read(
-                    reader -> {
-                        sources.forEach(reader);
-                        for (BucketFiles bucket : buckets) {
-                            bucket.forEach(reader);
-                        }
-                    },
-                    rules,
-                    from,
-                    endOfInput(outlook));
-            requireSound(events, outlook.imported());
+            events.read(input, rules, from, endOfInput(outlook));
             if (dryRun) {
                 days().forEach(day -> System.out.println(day + "  " + Totals.grouped(events.eventsOf(day))));
-            } else {
+            }
+            requireSameAsImported(events, outlook.imported());
+            requireWholeDays(events, outlook.imported().keySet());
+            if (!dryRun) {
                 for (List<LocalDate> days : missingDays(outlook.imported())) {
-                    events.count(days, new Steps(cluster, keyIn(dir), events, days.getFirst()));
+                    events.count(days, new Steps(cluster, keyIn(dir), record, events, days.getFirst()));
                 }
                 System.out.println(totals.reportBeside(events.leftOut(), json));
             }
         }
         return totals.of(Verdict.INVALID) > 0 ? SendCommand.SOME_INVALID : 0;
-    }
-
-    private List<FileSource> localFiles() {
-        try {
-            List<FileSource> sources = files.stream()
-                    .filter(file -> !StoreAddress.isMeantBy(file))
-                    .map(file -> new FileSource(LocalPaths.parse(file)))
-                    .toList();
-            sources.forEach(FileSource::requireReadable);
-            return sources;
-        } catch (TypeConversionException e) {
-            throw Failure.misuse(String.valueOf(e.getMessage()));
-        }
     }
 
     private Instant endOfInput(ImportOutlook outlook) {
@@ -156,13 +152,31 @@ final class ImportCommand implements Callable<Integer> {
         return Collections.min(List.of(midnight, outlook.liveFrom()));
     }
 
-    /** An import cannot be taken back, so a mistake in the options must stop it before its first day. */
-    private void requireSound(PastEvents events, Map<LocalDate, String> imported) {
-        if (events.events() <= totals.of(Verdict.INVALID)) {
-            throw new Failure("nothing was imported: those days have %s valid events, and %s records are invalid."
-                            .formatted(Totals.grouped(events.events()), Totals.grouped(totals.of(Verdict.INVALID)))
-                    + " Check the days, and try --field and the other options with 'hushcount send --dry-run'.");
+    /** An import cannot be taken back, so a mistake in the input or the options must stop it before its first day. */
+    private void requireWholeDays(PastEvents events, Set<LocalDate> imported) {
+        String advice = " Check the input, and try --field and the other options with 'hushcount send --dry-run'.";
+        List<String> unread = events.filesWithoutEvents();
+        if (!unread.isEmpty()) {
+            throw new Failure("nothing was imported: %s has invalid records and no valid one%s.%s Give --leave-out if it holds no events."
+                    .formatted(
+                            unread.getFirst(),
+                            unread.size() == 1 ? "" : ", as have " + (unread.size() - 1) + " more files",
+                            advice));
         }
+        Map<LocalDate, String> doubts = new TreeMap<>();
+        days().stream()
+                .filter(day -> !imported.contains(day) && !accepted.contains(day))
+                .forEach(day -> events.doubtAbout(day).ifPresent(doubt -> doubts.put(day, day + " " + doubt)));
+        if (!doubts.isEmpty()) {
+            throw new Failure("nothing was imported: %s.%s If that is all there is, leave those days out, or close them for good with --accept %s"
+                    .formatted(
+                            String.join("; ", doubts.values()),
+                            advice,
+                            doubts.keySet().stream().map(LocalDate::toString).collect(Collectors.joining(","))));
+        }
+    }
+
+    private static void requireSameAsImported(PastEvents events, Map<LocalDate, String> imported) {
         imported.forEach((day, digest) -> {
             if (!digest.equals(events.digestOf(day))) {
                 throw new Failure("nothing was imported: " + day + " is in already, with other events. A day spends its"
@@ -195,7 +209,7 @@ final class ImportCommand implements Callable<Integer> {
     }
 
     /** Carries days between the cluster and the throw-away node that counts a stretch. */
-    private record Steps(Api cluster, Path key, PastEvents events, LocalDate first) implements PastEvents.Steps {
+    private record Steps(Api cluster, Path key, ImportRecord record, PastEvents events, LocalDate first) implements PastEvents.Steps {
         /** The first plan learns from the day before as the cluster has it. To count that day again would spend a second budget. */
         @Override
         public void begin(LocalCluster standIn) throws IOException {
@@ -213,6 +227,7 @@ final class ImportCommand implements Callable<Integer> {
         public void take(LocalCluster standIn, LocalDate day) throws IOException {
             new DayTransfer(standIn.api(Role.OPERATOR), keyIn(standIn.directory()), cluster, scratchIn(standIn))
                     .importDay(day, events.digestOf(day));
+            record.add(day);
             Progress.note("Imported " + day + ", with " + Totals.grouped(events.eventsOf(day)) + " events.");
         }
 

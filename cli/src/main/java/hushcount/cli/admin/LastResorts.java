@@ -7,7 +7,6 @@ import hushcount.formats.Json;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.admin.Trouble;
 import hushcount.server.identity.Role;
-import hushcount.server.view.Level;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -34,7 +33,7 @@ record LastResorts(Connection connection, Trouble seen) {
 
     void declareLost(List<Integer> shards, String survivor) throws IOException {
         Api api = connection.api(Role.OPERATOR);
-        List<String> gone = carriedAt(api).nodes();
+        List<String> gone = seen.nodes();
         for (int shard : shards) {
             api.admin(new AdminRequest.DeclareLost(shard, survivor, gone));
             System.out.println("Ledger " + shard + " goes on from the copy on " + survivor + ".");
@@ -45,7 +44,10 @@ record LastResorts(Connection connection, Trouble seen) {
     void abandon(@Nullable LocalDate named, @Nullable AuthorityKey claimant) throws IOException {
         Api api = connection.api(Role.OPERATOR);
         LocalDate day = named != null ? named : today(api);
-        Trouble carried = carriedAt(api);
+        // The wait for the cluster's owner never ends by itself.
+        Trouble carried = seen.kind() == Trouble.Kind.UNCLAIMED || seen.kind() == Trouble.Kind.EMPTIED
+                ? Trouble.of(Trouble.Kind.NONE)
+                : seen;
         AdminRequest order =
                 new AdminRequest.AbandonDay(day, carried.nodes(), carried.kind().isHalt());
         JsonNode answer = claimant != null ? claimant.claimFor(order, connection) : api.admin(order);
@@ -55,17 +57,6 @@ record LastResorts(Connection connection, Trouble seen) {
             System.out.println("The releases after " + answer.get("lost_after").asString()
                     + " give 503 until a node that had saved them returns, or you run 'hushcount admin give-up-days'.");
         }
-    }
-
-    /** A node of release 5 would refuse an order with fields that it does not know. */
-    private Trouble carriedAt(Api api) {
-        Trouble none = Trouble.of(Trouble.Kind.NONE);
-        // A cluster that waits for its owner does not tell its level, and that wait never ends by itself.
-        if (seen.kind() == Trouble.Kind.UNCLAIMED || seen.kind() == Trouble.Kind.EMPTIED) {
-            return none;
-        }
-        int level = api.admin(new AdminRequest.ShowUpgrade()).required("level").asInt();
-        return Level.at(level).admitsRelease5() ? none : seen;
     }
 
     private static LocalDate today(Api api) {

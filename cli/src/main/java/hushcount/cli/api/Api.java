@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import hushcount.formats.Json;
 import hushcount.rpc.TrustedCertificates;
 import hushcount.server.admin.AdminRequest;
+import hushcount.server.admin.Refusal;
 import hushcount.server.admin.Status;
 import hushcount.server.admin.Ticket;
 import hushcount.server.http.OtherNodes;
@@ -90,8 +91,21 @@ public final class Api {
             return Json.MAPPER.readTree(text());
         }
 
+        /** Whether the cluster itself has refused for one of these causes. A proxy's answer with the same status does not count. */
+        public boolean isRefusedFor(Refusal.Type... causes) {
+            return status / 100 != 2
+                    && isJson()
+                    && Stream.of(causes)
+                            .anyMatch(cause ->
+                                    cause.uri().equals(json().path("type").asString("")));
+        }
+
+        private boolean isJson() {
+            return headers.firstValue("Content-Type").orElse("").contains("json");
+        }
+
         public Failure refusal() {
-            boolean problem = headers.firstValue("Content-Type").orElse("").contains("json");
+            boolean problem = isJson();
             String detail = problem ? json().path("detail").asString("refused") : "this is not a hushcount answer";
             if (problem && SELF_EXPLAINING.contains(status)) {
                 return new Failure(KEY_POSITION

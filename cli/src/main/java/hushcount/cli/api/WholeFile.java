@@ -6,6 +6,7 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.util.UUID;
 import java.util.zip.GZIPOutputStream;
 
 /** Writes a user's file so that it appears only once it is complete. It is compressed if its name says so. */
@@ -21,8 +22,8 @@ public final class WholeFile {
         if (Files.exists(file, LinkOption.NOFOLLOW_LINKS) && !Files.isRegularFile(file, LinkOption.NOFOLLOW_LINKS)) {
             throw new Failure(file + " is not a plain file. Name one, or leave out --out to write to standard output.");
         }
-        Path draft = file.resolveSibling(
-                "." + file.getFileName() + "." + ProcessHandle.current().pid() + ".part");
+        // A process's id would not do: in containers that share the folder, each may be 1.
+        Path draft = file.resolveSibling("." + file.getFileName() + "." + UUID.randomUUID() + ".part");
         Files.createDirectories(draft.toAbsolutePath().resolveSibling("."));
         try {
             boolean compress = new OutputName(file).isCompressed();

@@ -17,6 +17,7 @@ import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * A process that outlives the owner of a temporary cluster, to stop its nodes and delete their secrets even after
@@ -48,7 +49,18 @@ final class Janitor {
 
     public static void main(String[] arguments) throws Throwable {
         Path cluster = Path.of(arguments[0]);
-        leaveProcessGroup();
+        CompletableFuture<Void> done = new CompletableFuture<>();
+        // A service manager sends SIGTERM to every process, and may kill the owner before that has cleaned up.
+        Runtime.getRuntime().addShutdownHook(new Thread(done::join, "outlive-owner"));
+        try {
+            leaveProcessGroup();
+            cleanUpAfterOwner(cluster);
+        } finally {
+            done.complete(null);
+        }
+    }
+
+    private static void cleanUpAfterOwner(Path cluster) throws IOException {
         try {
             removeAbandonedBeside(cluster);
         } finally {

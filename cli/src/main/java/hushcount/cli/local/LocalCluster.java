@@ -145,6 +145,8 @@ public final class LocalCluster implements AutoCloseable {
         /** Returns once every node is ready and {@code cluster.json} is written. */
         public LocalCluster start() throws IOException {
             DirectoryLock lock = DirectoryLock.acquire(PrivateFiles.createDirectories(dir));
+            // Before any key is written.
+            Process janitor = temporary ? Janitor.watch(dir) : null;
             LocalCluster cluster = null;
             try {
                 Files.deleteIfExists(listingFile(dir));
@@ -153,7 +155,7 @@ public final class LocalCluster implements AutoCloseable {
                 if (!resuming) {
                     create(directory);
                 }
-                cluster = new LocalCluster(this, directory, lock);
+                cluster = new LocalCluster(this, directory, lock, janitor);
                 cluster.launch(resuming, original == null ? CATCH_UP_PATIENCE : Duration.ZERO);
                 return cluster;
             } catch (IOException | RuntimeException e) {
@@ -161,8 +163,9 @@ public final class LocalCluster implements AutoCloseable {
                     cluster.close();
                 }
                 lock.close();
-                if (temporary) {
+                if (janitor != null) {
                     Directories.deleteTree(dir);
+                    janitor.destroyForcibly();
                 }
                 throw e;
             }
@@ -199,7 +202,7 @@ public final class LocalCluster implements AutoCloseable {
         return new Builder(Files.createTempDirectory(TEMPORARY_PREFIX), true);
     }
 
-    private LocalCluster(Builder builder, ClusterDirectory directory, DirectoryLock lock) throws IOException {
+    private LocalCluster(Builder builder, ClusterDirectory directory, DirectoryLock lock, @Nullable Process janitor) throws IOException {
         this.dir = builder.dir;
         this.patience = builder.patience;
         this.lock = lock;
@@ -209,7 +212,7 @@ public final class LocalCluster implements AutoCloseable {
         this.nodes = directories.stream()
                 .map(node -> new LocalNode(node, directories.size(), builder.javaOptions))
                 .toList();
-        this.janitor = builder.temporary ? Janitor.watch(dir) : null;
+        this.janitor = janitor;
     }
 
     /** Members never share ports, so of two nodes that do, one was removed before the other came. */
@@ -406,7 +409,7 @@ public final class LocalCluster implements AutoCloseable {
         if (janitor != null) {
             try {
                 Directories.deleteTree(dir);
-                janitor.destroy();
+                janitor.destroyForcibly();
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -118,7 +119,9 @@ final class QuestionOptions {
         try {
             try (InputStream in = new FileSource(source).open();
                     CatalogueWriter writer = new CatalogueWriter(file, mainKey.getFirst())) {
-                new CatalogueInput(mainKey.getFirst(), details, Map.of(), Map.of(), null, false, Set.of())
+                // A plan hides no record, so no date is still to come.
+                new CatalogueInput(
+                                mainKey.getFirst(), details, Map.of(), Map.of(), null, false, Set.of(), LocalDate.MAX)
                         .copy(in, writer)
                         .forEach(System.err::println);
                 writer.finish();

@@ -6,16 +6,16 @@ import hushcount.privacy.Budget;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.adaptive.Allowance;
 import hushcount.privacy.adaptive.Guarantee;
+import hushcount.privacy.adaptive.PossiblePlans;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
-import java.util.Collections;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.annotation.JsonNaming;
 
-/** The guarantee of so many days under the same settings. */
+/** The guarantee of so many days under the same settings, if each gets the costliest plan that those allow. */
 @JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
 @JsonInclude(JsonInclude.Include.NON_NULL)
 record Forecast(
@@ -35,20 +35,22 @@ record Forecast(
     @JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
     record Fit(double epsilon, double dailyEpsilon, double noiseFactor) {}
 
-    static Forecast of(Parameters settings, int days, @Nullable Double within) {
-        Guarantee total = Guarantee.ofDays(Collections.nCopies(days, settings));
+    static Forecast of(PossiblePlans plans, int days, @Nullable Double within) {
+        Parameters settings = plans.settings();
+        Guarantee total = plans.guaranteeOf(days);
         return new Forecast(
                 days,
                 settings.epsilon(),
                 settings.delta(),
                 total.epsilon(),
                 days * settings.delta(),
-                within == null ? null : fit(settings, days, within));
+                within == null ? null : fit(plans, days, within));
     }
 
-    private static Fit fit(Parameters settings, int days, double epsilon) {
+    private static Fit fit(PossiblePlans plans, int days, double epsilon) {
+        Parameters settings = plans.settings();
         double daily = new Allowance(epsilon, days, settings.delta())
-                .largestEpsilonFor(settings)
+                .largestEpsilonFor(plans)
                 .orElseThrow(() -> new Failure(
                         "no daily epsilon that these caps allow keeps " + days + " days within " + epsilon));
         return new Fit(

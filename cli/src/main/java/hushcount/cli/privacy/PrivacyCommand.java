@@ -60,7 +60,7 @@ public final class PrivacyCommand {
                                 .admin(new AdminRequest.ShowConfig())
                                 .required("settings"),
                         Settings.class);
-        Forecast forecast = Forecast.of(settings.privacy(), days, within);
+        Forecast forecast = Forecast.of(settings.possiblePlans(), days, within);
         System.out.println(json ? Json.MAPPER.writeValueAsString(forecast) : forecast.describe());
     }
 

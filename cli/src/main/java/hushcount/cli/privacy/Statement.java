@@ -17,7 +17,7 @@ import tools.jackson.databind.annotation.JsonNaming;
  * What a cluster says of some days, for an auditor.
  *
  * @param issued by the cluster's clock
- * @param budget as {@code GET /v1/privacy/budget} gives it. It begins no earlier than the cluster.
+ * @param budget as {@code GET /v1/privacy/budget} gives it. It begins no earlier than the cluster, unless imports may be lost.
  * @param changes the audit log's entries of those days
  * @param oldestChange in the whole log, which forgets its oldest entries once it is full; null if it is empty
  */
@@ -34,7 +34,7 @@ record Statement(
     /**
      * One day's budget.
      *
-     * @param recorded false if its settings were lost or it had none, so that it is charged like its neighbours
+     * @param recorded false if its settings were lost or it had none, so that its budget may be too small
      * @param counts "kept", "expired" once they are past the retention, or "absent" if the cluster has no plan of the day
      */
     record Day(LocalDate day, double epsilon, double delta, boolean recorded, String counts) {}

@@ -36,6 +36,11 @@ public final class Download {
         return new Download(api, Question.about(List.of()).with("key", String.join(",", fields)), format);
     }
 
+    /** The rows then show nothing of how far the cluster has come since their minute. */
+    public Download asPublished() {
+        return new Download(api, question.with("as_published", true), format);
+    }
+
     Download since(@Nullable String start) {
         return new Download(api, question.with("since", start), format);
     }

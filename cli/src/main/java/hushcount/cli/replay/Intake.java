@@ -20,6 +20,7 @@ final class Intake implements Destination {
     private final long firstMillis;
     private final long endMillis;
     private final AtomicLong read = new AtomicLong();
+    private final DayEvidence evidence = new DayEvidence();
     private long atOtherTimes;
 
     interface Keeper {
@@ -38,6 +39,7 @@ final class Intake implements Destination {
         try (Progress _ = new Progress(() -> "Sorting: " + Totals.grouped(read.get()) + " records read")) {
             sources.forEach(source -> source.sendTo(this, rules));
         }
+        evidence.endFile();
     }
 
     @Override
@@ -47,6 +49,7 @@ final class Intake implements Destination {
         if (row.problem() == null && !Days.POSSIBLE.contains(day)) {
             row.refuse("the time is not within " + Days.POSSIBLE);
         }
+        evidence.note(row.source(), row.problem() == null, row.timeMillis());
         if (row.problem() != null) {
             totals.addInvalid();
             refusals.add(row.asInvalid());
@@ -68,6 +71,10 @@ final class Intake implements Destination {
     public CompletableFuture<Receipt> flush() throws IOException {
         refusals.flush();
         return Receipt.FINAL.atOnce();
+    }
+
+    DayEvidence evidence() {
+        return evidence;
     }
 
     long atOtherTimes() {

@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** The input of an import, sorted by minute, and the means to count its days on a throw-away node. */
@@ -29,6 +30,7 @@ public final class PastEvents implements Closeable {
     private final Refusals refusals;
     private final Spool spool;
     private final DayDigests digests;
+    private DayEvidence evidence = new DayEvidence();
     private long leftOut;
 
     /** Hands over its files one at a time. */
@@ -70,10 +72,17 @@ public final class PastEvents implements Closeable {
         intake.read(sources, rules);
         var _ = spool.finish();
         leftOut = intake.atOtherTimes();
+        evidence = intake.evidence();
     }
 
-    public long events() {
-        return spool.events();
+    /** Those that have invalid records and no valid one. */
+    public List<String> filesWithoutEvents() {
+        return evidence.filesWithoutEvents();
+    }
+
+    /** Why the input may lack much of the day, if it may. */
+    public Optional<String> doubtAbout(LocalDate day) {
+        return evidence.doubtAbout((int) day.toEpochDay(), eventsOf(day));
     }
 
     public long leftOut() {

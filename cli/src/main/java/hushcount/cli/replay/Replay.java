@@ -135,7 +135,8 @@ final class Replay {
                     List<String> fields = keys.get(key).fields();
                     Path folder = key == 0 ? output.folder() : output.folder().resolve(rollupFolder(fields));
                     if (ends % keys.get(key).minutesPerRelease() == 0) {
-                        Download.ofKey(api, fields, output.format()).saveIn(folder, release);
+                        // One listener's late event moves the clock, and with it the cluster's embargo.
+                        Download.ofKey(api, fields, output.format()).asPublished().saveIn(folder, release);
                     }
                 }
                 releasesWritten.incrementAndGet();

@@ -21,11 +21,10 @@ import java.util.concurrent.TimeUnit;
  * <p>An event that arrives early counts in its own minute, as if it came on time, so many minutes can be sent at one reading. Only
  * two things that bear on a verdict follow the clock: when yesterday's ids are forgotten, and when caps rise. No event is sent across
  * either. So the verdicts are those of a clock that stops at every minute, although other listeners' events decide where this one stops.
+ * It stops for the plan of every day, with events or without, since a plan shows whether the day before it was skipped.
  */
 final class ReplayClock {
     static final Duration EARLINESS = Duration.ofMinutes(30);
-
-    private static final int LONGEST_STEP_MINUTES = 4 * Minutes.PER_DAY;
 
     /** A ledger holds 16 MiB of rows for later minutes, and gives no verdicts beyond that. */
     private static final long MOST_EVENTS_AHEAD = 30_000;
@@ -51,12 +50,12 @@ final class ReplayClock {
     /** Whether the caps of the clock's day could rise at any release from now on. */
     private boolean awaitsRises;
 
-    /** Whether the clock's day has events that the next plan may not have learnt from yet. */
-    private boolean awaitsPlan;
+    private int lastPlannedDay;
 
     ReplayClock(LocalCluster cluster, Settings settings, int firstMinute) {
         this.cluster = cluster;
         minute = firstMinute;
+        lastPlannedDay = Minutes.day(firstMinute);
         latenessMillis = settings.lateness().limit().toMillis();
         fewestListenersForRise = settings.privacy().caps().selfSet()
                 ? RiseChooser.fewestListeners(Calibration.of(settings.privacy()))
@@ -73,7 +72,6 @@ final class ReplayClock {
                 || firstKeptDayAt(eventsMinute) > firstKeptDayAt(minute)) {
             moveTo(eventsMinute);
         }
-        awaitsPlan = true;
     }
 
     private int firstKeptDayAt(int reading) {
@@ -106,32 +104,28 @@ final class ReplayClock {
         }
     }
 
-    /** A long gap goes in steps, since a day's plan waits for all releases before it and one call cannot wait so long. */
     void moveTo(int target) {
         eventsAhead = 0;
-        int day = Minutes.day(minute);
-        int planning = Minutes.firstOf(day) + PLANNING_MINUTE;
-        if (awaitsPlan && target > planning) {
-            stepWhileCapsMayRise(planning);
-            set(planning);
-            awaitPlanOf(day + 1);
+        while (target > Minutes.firstOf(lastPlannedDay) + PLANNING_MINUTE) {
+            advanceTo(Minutes.firstOf(lastPlannedDay) + PLANNING_MINUTE);
+            awaitPlanOf(++lastPlannedDay);
         }
+        advanceTo(target);
+    }
+
+    private void advanceTo(int target) {
+        int day = Minutes.day(minute);
         stepWhileCapsMayRise(Math.min(target, Minutes.lastOf(day)));
         if (Minutes.day(target) > day) {
             listeners.clear();
             dayIsChecked = false;
             awaitsRises = false;
         }
-        while (target - minute > LONGEST_STEP_MINUTES) {
-            set(minute + LONGEST_STEP_MINUTES);
-            cluster.awaitPublished(start(minute - 1));
-        }
         set(target);
     }
 
     /** Near midnight the controller would give up on learning from this day within seconds, so the machine's speed would decide the plan. */
     private void awaitPlanOf(int day) {
-        awaitsPlan = false;
         Deadline.after(FOR_PLAN)
                 .await(() -> cluster.api(Role.ANALYST).read(privacyOf(day)).status() == 200);
     }

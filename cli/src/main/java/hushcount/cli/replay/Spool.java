@@ -1,9 +1,6 @@
 package hushcount.cli.replay;
 
-import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
-
+import hushcount.cli.local.NamelessFile;
 import hushcount.cli.send.Row;
 import hushcount.formats.Minutes;
 import hushcount.wire.ByteReader;
@@ -13,7 +10,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -22,15 +18,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 
-/**
- * Sorts events by minute through a temporary file, and keeps their order within a minute. The file has no name from
- * the moment that it is opened, so not even a kill leaves listeners' data behind.
- */
+/** Sorts events by minute through a temporary file, and keeps their order within a minute. */
 final class Spool implements Closeable {
     static final int MEMORY_BYTES = 32 << 20;
 
-    private final FileChannel file =
-            FileChannel.open(Files.createTempFile("hushcount-", ".spool"), READ, WRITE, DELETE_ON_CLOSE);
+    private final FileChannel file = NamelessFile.open();
     private final TreeMap<Integer, Minute> minutes = new TreeMap<>();
     private final Map<Integer, ByteWriter> unwritten = new HashMap<>();
     private final List<String> sources = new ArrayList<>();

@@ -52,6 +52,7 @@ final class Batch {
     private long keptBytes;
     private boolean bufferHasEvent;
     private boolean lostEvent;
+    private boolean lostAcknowledgement;
 
     Batch(HushcountClient client, boolean reportsText) {
         this.client = client;
@@ -146,8 +147,10 @@ final class Batch {
                         Refusals.Refused.of(record.source, record.line, verdict.status(), reason, record.text));
             }
         }
+        // A record that was let go for its acknowledgement cannot be sent again.
+        lostAcknowledgement |= verdicts.count(Verdict.RETRY) > unanswered.size();
         open = unanswered;
-        return open.isEmpty() ? Receipt.FINAL : Receipt.NO_VERDICT;
+        return open.isEmpty() && !lostAcknowledgement ? Receipt.FINAL : Receipt.NO_VERDICT;
     }
 
     /** Tells whether nothing more of the record is needed. */
@@ -159,9 +162,9 @@ final class Batch {
         return verdict.acknowledged();
     }
 
-    /** If the cluster's fields have changed, fills a new buffer with the records that have no verdict. */
-    synchronized boolean refillForNewFields() {
-        if (client.fields().equals(fields())) {
+    /** If the cluster's fields have changed, or acknowledgements were withdrawn, fills a new buffer with the records that have no verdict. */
+    synchronized boolean refillAfter(Verdicts verdicts) {
+        if (open.isEmpty() || (client.fields().equals(fields()) && !verdicts.hasWithdrawn())) {
             return false;
         }
         buffer = client.newBuffer(open.size());

@@ -11,7 +11,6 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -40,15 +39,14 @@ final class ClusterBookmark implements Bookmark, AutoCloseable {
     }
 
     @Override
-    public Optional<Map<Integer, Long>> read() {
+    public Map<Integer, Spot> read() {
         Api.Response answer = api.read(Api.withQuery(Bookmarks.HTTP_PATH, Map.of("reader", reader)));
-        List<Place> places =
-                Json.MAPPER.treeToValue(answer.require(), Places.class).places();
-        Map<Integer, Long> offsets = new HashMap<>();
-        places.stream()
-                .filter(place -> topic.mayHaveBeen(place.log()))
-                .forEach(place -> offsets.put(place.partition(), place.offset()));
-        return places.isEmpty() ? Optional.empty() : Optional.of(offsets);
+        Map<Integer, Spot> spots = new HashMap<>();
+        Json.MAPPER
+                .treeToValue(answer.require(), Places.class)
+                .places()
+                .forEach(place -> spots.put(place.partition(), new Spot(place.log(), place.offset())));
+        return spots;
     }
 
     @Override

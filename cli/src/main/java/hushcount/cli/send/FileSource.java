@@ -10,15 +10,26 @@ import java.io.BufferedInputStream;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** A file of events, or standard input for the name "-". Either may be compressed with gzip, and a file may be Parquet. */
-public record FileSource(Path file) {
+/**
+ * A file of events, or standard input for the name "-". Either may be compressed with gzip, and a file may be Parquet.
+ *
+ * @param copy if the content is in an open file instead, to be read once. The path then only names it in messages.
+ */
+public record FileSource(Path file, @Nullable FileChannel copy) {
     private static final int BUFFER_BYTES = 1 << 16;
     private static final byte[] GZIP_MAGIC = {0x1f, (byte) 0x8b};
+
+    public FileSource(Path file) {
+        this(file, null);
+    }
 
     boolean isStandardInput() {
         return file.toString().equals("-");
@@ -75,6 +86,11 @@ public record FileSource(Path file) {
     }
 
     private InputStream open(List<String> namesRead) throws IOException {
+        if (copy != null) {
+            return ParquetLines.isParquet(copy)
+                    ? ParquetLines.open(file, copy, namesRead)
+                    : inflated(Channels.newInputStream(copy.position(0)));
+        }
         requireReadable();
         return !isStandardInput() && ParquetLines.isParquet(file)
                 ? ParquetLines.open(file, namesRead)

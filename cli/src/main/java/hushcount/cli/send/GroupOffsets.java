@@ -5,6 +5,7 @@ import hushcount.cli.kafka.Kafka;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -33,23 +34,33 @@ final class GroupOffsets implements ConsumerRebalanceListener {
     private final TopicIdentity topic;
     private final Positions positions;
     private final Bookmark bookmark;
+    private final String run;
     private final Refusals refusals;
+    /** These are paused until it is known that their offsets are of the present topic. */
+    private final Set<TopicPartition> unchecked = new HashSet<>();
+
     private String announcedTopicId = "";
     private boolean assigned;
     private int newStarts;
 
     GroupOffsets(
-            Consumer<?, ?> consumer, TopicIdentity topic, Positions positions, Bookmark bookmark, Refusals refusals) {
+            Consumer<?, ?> consumer,
+            TopicIdentity topic,
+            Positions positions,
+            Bookmark bookmark,
+            String run,
+            Refusals refusals) {
         this.consumer = consumer;
         this.topic = topic;
         this.positions = positions;
         this.bookmark = bookmark;
+        this.run = run;
         this.refusals = refusals;
     }
 
     /** False until the group has dealt out its partitions, and while it does so again. */
     boolean isAssigned() {
-        return assigned;
+        return assigned && unchecked.isEmpty();
     }
 
     /** How often the topic was, or may have been, found to be a new one. */
@@ -65,11 +76,105 @@ final class GroupOffsets implements ConsumerRebalanceListener {
         Map<TopicPartition, OffsetAndMetadata> committed = new HashMap<>(consumer.committed(partitions));
         committed.values().removeIf(Objects::isNull);
         partitions.removeAll(committed.keySet());
-        Optional<Map<Integer, Long>> unread = bookmark.read();
-        if (unread.filter(Map::isEmpty).isPresent()) {
-            announceNewTopic();
+        Map<Integer, Bookmark.Spot> spots = bookmark.read();
+        if (!spots.isEmpty() && !topic.isKnown()) {
+            // Other members must still find their own offsets gone, which is their only sign of a new topic.
+            partitions.retainAll(consumer.assignment());
         }
-        return positions.firstOffsets(consumer.beginningOffsets(partitions), committed.values(), unread);
+        Map<TopicPartition, Long> earliest = consumer.beginningOffsets(partitions);
+        return positions.firstOffsets(earliest, committed.values(), unreadOf(earliest, spots));
+    }
+
+    /** By partition, the first offset that the group is not known to have read of the present topic. None if the group is new. */
+    private Optional<Map<Integer, Long>> unreadOf(
+            Map<TopicPartition, Long> earliest, Map<Integer, Bookmark.Spot> spots) {
+        Map<Integer, Long> unread = new HashMap<>();
+        earliest.forEach((partition, first) -> {
+            Bookmark.Spot spot = spots.get(partition.partition());
+            if (spot == null) {
+                return;
+            }
+            if (topic.surelyIs(spot.topicId())) {
+                unread.put(partition.partition(), spot.offset());
+            } else if (!topic.mayHaveBeen(spot.topicId())) {
+                announceNewTopic();
+            } else if (first > 0) {
+                Progress.note(
+                        ("The group has lost its offset in %s. Without a topic id, that looks just like a topic that was"
+                                        + " made again, so all that the partition has deleted is taken for a gap.")
+                                .formatted(TopicRecords.sourceOf(partition)));
+            }
+        });
+        return spots.isEmpty() ? Optional.empty() : Optional.of(unread);
+    }
+
+    /**
+     * Lets newly assigned partitions be read. Kafka deletes a group's offsets with their topic, unless the group's coordinator
+     * misses that, so those of an earlier topic start over.
+     */
+    void checkAssigned() {
+        if (unchecked.isEmpty()) {
+            return;
+        }
+        startOverIfTopicChanged();
+        Map<TopicPartition, OffsetAndMetadata> committed =
+                new HashMap<>(consumer.committed(unchecked, COMMIT_PATIENCE));
+        Set<TopicPartition> old = ofEarlierTopic(committed);
+        committed.values().removeIf(offset -> offset == null || !Mark.isOfOtherRun(offset, run));
+        committed.keySet().removeAll(old);
+        if (!committed.isEmpty()) {
+            returnToBookmark(committed.keySet());
+        }
+        if (!old.isEmpty()) {
+            startOver(old);
+        }
+        consumer.resume(Set.copyOf(unchecked));
+        unchecked.clear();
+    }
+
+    /** What another run's connector has read was not sent here. */
+    private void returnToBookmark(Set<TopicPartition> partitions) {
+        Map<Integer, Bookmark.Spot> spots = bookmark.read();
+        consumer.beginningOffsets(partitions).forEach((partition, first) -> {
+            Bookmark.Spot spot = spots.get(partition.partition());
+            long next = spot == null ? first : topic.mayHaveBeen(spot.topicId()) ? spot.offset() : 0;
+            positions.restartAt(partition, next);
+            consumer.seek(partition, next);
+            Progress.note(
+                    ("The group's offset in %s is that of another run of the cluster, such as a rehearsal. This one goes on"
+                                    + " from its own, %d.")
+                            .formatted(TopicRecords.sourceOf(partition), next));
+        });
+    }
+
+    boolean areChecked(Set<TopicPartition> partitions) {
+        return Collections.disjoint(partitions, unchecked);
+    }
+
+    /** A group that an earlier release began, or whose offsets were set by hand, may commit nothing for a week. */
+    void noteInBookmark(Set<TopicPartition> partitions) {
+        Map<TopicPartition, OffsetAndMetadata> committed = new HashMap<>(consumer.committed(partitions));
+        committed.keySet().removeAll(ofEarlierTopic(committed));
+        committed.values().removeIf(offset -> offset == null || Mark.isOfOtherRun(offset, run));
+        bookmark.note(committed);
+    }
+
+    /** An offset that was set by hand is taken as it is meant. Of an earlier release's, only the bookmark knows the topic. */
+    private Set<TopicPartition> ofEarlierTopic(Map<TopicPartition, OffsetAndMetadata> committed) {
+        Map<TopicPartition, OffsetAndMetadata> marked = new HashMap<>(committed);
+        marked.values().removeIf(offset -> offset == null || !Mark.isOn(offset));
+        Map<Integer, Bookmark.Spot> spots = topic.isKnown()
+                        && marked.values().stream()
+                                .anyMatch(offset -> Mark.topicOf(offset).isEmpty())
+                ? bookmark.read()
+                : Map.of();
+        marked.entrySet()
+                .removeIf(offset -> Mark.topicOf(offset.getValue())
+                        .or(() -> Optional.ofNullable(spots.get(offset.getKey().partition()))
+                                .map(Bookmark.Spot::topicId))
+                        .map(topic::mayHaveBeen)
+                        .orElse(true));
+        return marked.keySet();
     }
 
     /**
@@ -81,6 +186,7 @@ final class GroupOffsets implements ConsumerRebalanceListener {
         if (!topic.isKnown()) {
             // This commit would hide that they were gone.
             moveTo(first);
+            newStarts++;
         }
         try {
             commit(first);
@@ -91,7 +197,7 @@ final class GroupOffsets implements ConsumerRebalanceListener {
 
     /** Moves the consumer in partitions that no longer have its offset. Kafka's client would skip a gap in silence. */
     void resume(OffsetOutOfRangeException problem, Positions.GapReport gaps) throws IOException {
-        Map<TopicPartition, OffsetAndMetadata> committed = consumer.committed(problem.partitions());
+        Map<TopicPartition, OffsetAndMetadata> committed = committedInTopic(problem.partitions());
         Map<TopicPartition, Long> earliest = consumer.beginningOffsets(problem.partitions());
         for (var wanted : problem.offsetOutOfRangePartitions().entrySet()) {
             TopicPartition partition = wanted.getKey();
@@ -108,6 +214,17 @@ final class GroupOffsets implements ConsumerRebalanceListener {
         }
     }
 
+    /** Without those of an earlier topic or of another run, which stay until their partition's next commit. */
+    Map<TopicPartition, OffsetAndMetadata> committedInTopic(Set<TopicPartition> partitions) {
+        Map<TopicPartition, OffsetAndMetadata> committed = new HashMap<>(consumer.committed(partitions));
+        committed
+                .values()
+                .removeIf(offset -> offset == null
+                        || Mark.isOfOtherRun(offset, run)
+                        || !Mark.topicOf(offset).map(topic::mayHaveBeen).orElse(true));
+        return committed;
+    }
+
     private static Optional<Long> cutOf(TopicPartition partition, OffsetOutOfRangeException problem) {
         return problem instanceof LogTruncationException truncation
                 ? Optional.ofNullable(truncation.divergentOffsets().get(partition))
@@ -120,11 +237,15 @@ final class GroupOffsets implements ConsumerRebalanceListener {
         if (!topic.hasChanged()) {
             return false;
         }
+        startOver(consumer.assignment());
+        return true;
+    }
+
+    private void startOver(Set<TopicPartition> partitions) {
         announceNewTopic();
         newStarts++;
-        positions.startOver(consumer.assignment());
-        consumer.assignment().forEach(partition -> consumer.seek(partition, 0));
-        return true;
+        positions.startOver(partitions);
+        partitions.forEach(partition -> consumer.seek(partition, 0));
     }
 
     private void announceNewTopic() {
@@ -152,6 +273,8 @@ final class GroupOffsets implements ConsumerRebalanceListener {
     @Override
     public void onPartitionsAssigned(Collection<TopicPartition> partitions) {
         assigned = true;
+        consumer.pause(partitions);
+        unchecked.addAll(partitions);
     }
 
     /** The next owner would otherwise send again what is in flight here. */
@@ -164,6 +287,7 @@ final class GroupOffsets implements ConsumerRebalanceListener {
     @Override
     public void onPartitionsLost(Collection<TopicPartition> partitions) {
         assigned = false;
+        unchecked.removeAll(partitions);
         positions.forget(partitions);
     }
 
@@ -213,7 +337,6 @@ final class GroupOffsets implements ConsumerRebalanceListener {
         }
         try {
             Map<TopicPartition, OffsetAndMetadata> first = firstOffsets();
-            // Other members must still find their own offsets gone.
             first.keySet().retainAll(gone);
             moveTo(first);
             newStarts++;
@@ -239,7 +362,9 @@ final class GroupOffsets implements ConsumerRebalanceListener {
     }
 
     private void commit(Map<TopicPartition, OffsetAndMetadata> offsets) {
-        consumer.commitSync(offsets, COMMIT_PATIENCE);
+        Map<TopicPartition, OffsetAndMetadata> marked = new HashMap<>(offsets);
+        marked.replaceAll((_, offset) -> Mark.signed(offset, topic.id(), run));
+        consumer.commitSync(marked, COMMIT_PATIENCE);
         bookmark.note(offsets);
     }
 

@@ -101,8 +101,13 @@ final class Positions {
     /** The group is owed all of a topic that was made again, so what is already deleted from it shows as a gap. */
     void startOver(Collection<TopicPartition> assigned) {
         isTopicNew = true;
-        forget(assigned);
-        assigned.forEach(partition -> cursorOf(partition).pass(new OffsetAndMetadata(0), false));
+        assigned.forEach(partition -> restartAt(partition, 0));
+    }
+
+    /** The next commit replaces the group's offset with this one. */
+    void restartAt(TopicPartition partition, long offset) {
+        forget(Set.of(partition));
+        cursorOf(partition).pass(new OffsetAndMetadata(offset), false);
     }
 
     void forget(Collection<TopicPartition> partitions) {

@@ -49,6 +49,10 @@ final class TopicIdentity {
         return !id.equals(Uuid.ZERO_UUID);
     }
 
+    boolean surelyIs(String earlierId) {
+        return isKnown() && earlierId.equals(id());
+    }
+
     /** Whether the topic may be the one that had this {@link #id}. */
     boolean mayHaveBeen(String earlierId) {
         return !isKnown() || earlierId.equals(id()) || earlierId.equals(Uuid.ZERO_UUID.toString());

@@ -28,6 +28,7 @@ record TopicReader(
      * @param atEnd asks for the consumer's positions, which fails on the same offsets as polling does
      */
     boolean poll(LongConsumer lags, BooleanSupplier atEnd) throws IOException {
+        unlessClusterIsAway(offsets::checkAssigned);
         try {
             ConsumerRecords<byte[], byte[]> polled = consumer.poll(POLL);
             long lag = consumer.assignment().stream()
@@ -39,11 +40,11 @@ record TopicReader(
             return atEnd.getAsBoolean();
         } catch (NoOffsetForPartitionException _) {
             if (!offsets.startOverIfTopicChanged()) {
-                beginUnlessClusterIsAway();
+                unlessClusterIsAway(this::begin);
             }
         } catch (OffsetOutOfRangeException e) {
             // An old topic's offset says nothing of what a new one has lost.
-            if (!offsets.startOverIfTopicChanged()) {
+            if (!offsets.startOverIfTopicChanged() && offsets.areChecked(e.partitions())) {
                 offsets.resume(e, (partition, from, to) -> records.passGap(partition, from, to, destination));
             }
         }
@@ -55,17 +56,22 @@ record TopicReader(
         positions.expect(destination.flush(), records.fit());
     }
 
-    private void beginUnlessClusterIsAway() {
+    private void begin() {
+        if (records.areCommitted()) {
+            offsets.begin();
+        } else {
+            offsets.firstOffsets().forEach((partition, first) -> {
+                if (consumer.assignment().contains(partition)) {
+                    consumer.seek(partition, first);
+                }
+            });
+        }
+    }
+
+    /** For a step that needs the bookmark. The next poll tries it again. */
+    private static void unlessClusterIsAway(Runnable step) {
         try {
-            if (records.areCommitted()) {
-                offsets.begin();
-            } else {
-                offsets.firstOffsets().forEach((partition, first) -> {
-                    if (consumer.assignment().contains(partition)) {
-                        consumer.seek(partition, first);
-                    }
-                });
-            }
+            step.run();
         } catch (Failure e) {
             if (!e.mayPass()) {
                 throw e;

@@ -99,7 +99,6 @@ final class TopicSource implements Source {
     private final class Run {
         private final Consumer<byte[], byte[]> consumer;
         private final TopicIdentity topic;
-        private final Bookmark bookmark;
         private final Positions positions = new Positions(mark);
         private final GroupOffsets offsets;
         private final TopicReader reader;
@@ -109,23 +108,23 @@ final class TopicSource implements Source {
         Run(Consumer<byte[], byte[]> consumer, TopicIdentity topic, Bookmark bookmark, Destination destination) {
             this.consumer = consumer;
             this.topic = topic;
-            this.bookmark = bookmark;
-            offsets = new GroupOffsets(consumer, topic, positions, bookmark, refusals);
+            String run = api.read("/v1/ingest/cluster").require().path("run").asString("");
+            offsets = new GroupOffsets(consumer, topic, positions, bookmark, run, refusals);
             reader = new TopicReader(consumer, offsets, positions, records, destination);
             ends = presentEnds();
         }
 
         void rehearse() throws IOException {
             consumer.assign(ends.keySet());
+            offsets.onPartitionsAssigned(ends.keySet());
             for (boolean atEnd = false; !stopping && !atEnd; ) {
-                atEnd = step(() -> isAt(ends(), consumer));
+                atEnd = step(() -> offsets.isAssigned() && isAt(ends(), consumer));
                 reader.destination().flush().join();
             }
         }
 
         void deliver() throws IOException {
-            // A group that an earlier release began, or whose offsets were set by hand, may commit nothing for a week.
-            bookmark.note(consumer.committed(ends.keySet()));
+            offsets.noteInBookmark(ends.keySet());
             consumer.subscribe(List.of(topic.name()), offsets);
             // The last commit may be the one that finds a new topic.
             do {
@@ -161,7 +160,8 @@ final class TopicSource implements Source {
 
         /** A member that commits nothing must leave, or those that wait for its offsets never end. */
         private boolean isGroupAtEnd() {
-            return isAt(ends(), consumer) && (positions.holdsAny(records.fit()) || othersAreAt(ends, consumer));
+            return isAt(ends(), consumer)
+                    && (positions.holdsAny(records.fit()) || othersAreAt(ends, consumer, offsets));
         }
 
         private boolean step(BooleanSupplier atEnd) throws IOException {
@@ -203,18 +203,15 @@ final class TopicSource implements Source {
     }
 
     /** A member may be given no partitions at first, while another, perhaps a killed one, still holds them. */
-    private static boolean othersAreAt(Map<TopicPartition, Long> ends, Consumer<?, ?> consumer) {
+    private static boolean othersAreAt(Map<TopicPartition, Long> ends, Consumer<?, ?> consumer, GroupOffsets offsets) {
         Set<TopicPartition> others = new HashSet<>(ends.keySet());
         others.removeAll(consumer.assignment());
         if (others.isEmpty()) {
             return true;
         }
         Map<TopicPartition, Long> reached = new HashMap<>(consumer.beginningOffsets(others));
-        consumer.committed(others).forEach((partition, committed) -> {
-            if (committed != null) {
-                reached.merge(partition, committed.offset(), Math::max);
-            }
-        });
+        offsets.committedInTopic(others)
+                .forEach((partition, committed) -> reached.merge(partition, committed.offset(), Math::max));
         return others.stream()
                 .allMatch(partition -> reached.getOrDefault(partition, 0L) >= ends.getOrDefault(partition, 0L));
     }

@@ -109,7 +109,7 @@ public final class Uploader implements Destination {
         return Failure.unlessInterrupted(() -> client.send(full.buffer())).thenCompose(verdicts -> {
             totals.add(verdicts);
             Receipt receipt = full.settle(verdicts);
-            return receipt == Receipt.NO_VERDICT && full.refillForNewFields()
+            return receipt == Receipt.NO_VERDICT && full.refillAfter(verdicts)
                     ? judge(full)
                     : CompletableFuture.completedFuture(new Judged(receipt.and(checkNewFields(full)), full.refused()));
         });

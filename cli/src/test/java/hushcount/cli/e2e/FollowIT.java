@@ -47,7 +47,7 @@ class FollowIT {
     void aRangeBeforeTheClusterEndsAtOnce() {
         Cli.in(work)
                 .run((Object[]) "export --dir cluster --follow --out old --from 2026-03-01 --to 2026-03-02".split(" "))
-                .failsWith("no minute of that range is published");
+                .failsWith("2026-03-02 has no release so far, but can still be imported");
     }
 
     @Test

@@ -92,7 +92,7 @@ class NoisyClusterIT {
     void eachNodeNamesItsVersionAndCountsOnItsShareOfTheMachine() {
         assertThat(cli.run("status", "--dir", dir).ok()).contains(Program.VERSION);
         String metrics = cluster.api(Role.OPERATOR).get("/metrics").text();
-        assertThat(metrics).contains("hushcount_build_info{format=\"6\",version=\"" + Program.VERSION + "\"} 1");
+        assertThat(metrics).contains("hushcount_build_info{format=\"7\",version=\"" + Program.VERSION + "\"} 1");
         long share = Math.max(Environment.SYSTEM.memoryBytes() / 3, 1536L << 20);
         assertThat(metrics).contains("hushcount_memory_share_bytes " + (double) share);
     }

@@ -85,13 +85,19 @@ class OfflineIT {
         Files.writeString(work.resolve("rollup.toml"), "rollups = [{key = ['track'], share = 0.5}]");
 
         // A new release is a known key on the days around its date, whatever was played.
-        Files.writeString(work.resolve("titles.csv"), "track,title,released\nb,Everywhere,2026-03-06\n");
+        // The stray event of the 8th moves the clock past the other's date.
+        Files.writeString(
+                work.resolve("titles.csv"), "track,title,released\nb,Everywhere,2026-03-06\na,Secret,2026-03-08\n");
 
         Cli.Run run = replayDays("out", "--config", "rollup.toml", "--catalogue", "titles.csv");
 
         assertThat(run.err()).contains("2025-01-29 to 2999-06-01", "--from");
         assertWritten("out", "2026-03-05", "2026-03-06", "2026-03-07");
         assertThat(work.resolve("out/by-track").toFile().list()).hasSize(3);
+        assertThat(work.resolve("out/2026-03-05T2359Z.ndjson"))
+                .content()
+                .contains("\"a\"")
+                .doesNotContain("Secret");
         assertThat(counts("2026-03-07T2359Z")).isEmpty();
         assertThat(counts("by-track/2026-03-07T2359Z")).hasSize(1);
         assertThat(work.resolve("out/by-track/2026-03-07T2359Z.ndjson"))
@@ -101,6 +107,25 @@ class OfflineIT {
                 .content()
                 .contains("\"known_keys\":true")
                 .doesNotContain("\"known_keys\":false");
+    }
+
+    @Test
+    void anEventOnAnEmptyDayDoesNotShowInThePlanOfTheNext() throws IOException {
+        List<Play> plays = new ArrayList<>(Play.crowd(8000, "a", "US", EVENING));
+        Files.writeString(work.resolve("hint.toml"), "caps.expected_events = 20");
+        List<List<Boolean>> knownKeys = new ArrayList<>();
+        for (String out : List.of("without", "with")) {
+            Files.writeString(work.resolve("plays"), Play.ndjson(plays));
+            replayDays(out, "--config", "hint.toml", "--from", "2026-03-05", "--to", "2026-03-09");
+            knownKeys.add(Json.MAPPER
+                    .readTree(Files.readString(work.resolve(out + "/replay.json")))
+                    .required("days")
+                    .valueStream()
+                    .map(day -> day.required("known_keys").asBoolean())
+                    .toList());
+            plays.add(new Play("e", "stray", "b", "US", EVENING.plus(ofDays(2))));
+        }
+        assertThat(knownKeys.getLast()).isEqualTo(knownKeys.getFirst());
     }
 
     @Test
@@ -171,6 +196,8 @@ class OfflineIT {
                     "nodes/n1");
             ProcessHandle running = DirectoryLock.holder(node).orElseThrow();
 
+            // As a service manager does, if it has no patience.
+            children.forEach(ProcessHandle::destroy);
             run.process().destroyForcibly();
 
             // An orphan that nobody has reaped yet counts as alive, but has no command.

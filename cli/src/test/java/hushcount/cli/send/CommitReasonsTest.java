@@ -35,23 +35,74 @@ class CommitReasonsTest {
 
     @Test
     void everyCommittedOffsetHasAReasonAndTheRightOptionsReachTheEnd() throws IOException {
-        checkHistories(true, false);
+        checkHistories(true);
     }
 
     @Test
-    void withoutTopicIdsNoRecordThatIsStillThereIsPassedOver() throws IOException {
-        checkHistories(false, true);
+    void soItIsWithoutTopicIds() throws IOException {
+        checkHistories(false);
+    }
+
+    @Test
+    void withoutTopicIdsAMemberThatStartsDoesNotHideANewTopicFromAnother() throws IOException {
+        for (int seed = 0; seed < 20; seed++) {
+            History history = new History(seed, false);
+            history.topic.addPartition();
+            TopicPartition ofPaused = history.topic.partitions.getFirst();
+            History.Connector paused = history.new Connector("song", true);
+            paused.member.own = List.of(ofPaused);
+            history.topic.append(ofPaused, play("song"));
+            paused.work();
+
+            history.topic.makeAgain(false);
+            history.topic.append(ofPaused, play("song"));
+            history.topic.append(ofPaused, play("song"));
+            History.Connector started = history.new Connector("song", true);
+            started.member.own = List.of(history.topic.partitions.getLast());
+            started.work();
+            paused.work();
+
+            history.checkReasons();
+            assertThat(history.isAtEnd()).isTrue();
+        }
+    }
+
+    @Test
+    void whatARehearsalHasReadInTheLiveGroupIsReadAgain() throws IOException {
+        for (int seed = 0; seed < 20; seed++) {
+            History history = new History(seed, true);
+            TopicPartition partition = history.topic.partitions.getFirst();
+            history.topic.append(partition, play("song"));
+            history.new Connector("song", true).work();
+
+            history.topic.append(partition, play("song"));
+            history.new Connector("song", true, "trial", new LaggingBookmark()).work();
+            history.accounted.clear();
+            history.new Connector("song", true).work();
+
+            assertThat(history.accounted).containsExactly(new Place(0, 0, 1));
+        }
     }
 
     @Test
     @KnownBug(ids = "L1075", shownBy = "committed without a reason")
-    void withoutTopicIdsWhatANewTopicHasDeletedIsReportedToo() throws IOException {
-        checkHistories(false, false);
+    void withoutTopicIdsAnOffsetThatOutlivesItsTopicIsNotTrusted() throws IOException {
+        History history = new History(0, false);
+        TopicPartition partition = history.topic.partitions.getFirst();
+        history.topic.append(partition, play("song"));
+        history.new Connector("song", true).work();
+
+        history.topic.makeAgain(true);
+        history.topic.append(partition, play("advert"));
+        history.topic.append(partition, play("song"));
+        history.new Connector("song", true).work();
+
+        history.checkReasons();
     }
 
-    private static void checkHistories(boolean hasIds, boolean excusesDeleted) throws IOException {
+    private static void checkHistories(boolean hasIds) throws IOException {
         for (int seed = 0; seed < SEEDS; seed++) {
-            History history = new History(seed, hasIds, excusesDeleted);
+            History history = new History(seed, hasIds);
             for (int step = 0; step < STEPS; step++) {
                 history.takeAnyStep();
                 history.checkReasons();
@@ -69,7 +120,6 @@ class CommitReasonsTest {
     private static final class History {
         private final int seed;
         private final boolean hasIds;
-        private final boolean excusesDeleted;
         private final Random random;
         private final ModelTopic topic;
         private final LaggingBookmark bookmark = new LaggingBookmark();
@@ -81,10 +131,8 @@ class CommitReasonsTest {
         private boolean hasFoundEvent;
         private Connector connector;
 
-        /** @param excusesDeleted whether a topic that was made again may have deleted records unseen */
-        History(int seed, boolean hasIds, boolean excusesDeleted) throws IOException {
+        History(int seed, boolean hasIds) throws IOException {
             this.hasIds = hasIds;
-            this.excusesDeleted = excusesDeleted;
             this.seed = seed;
             random = new Random(seed);
             topic = new ModelTopic(random);
@@ -125,7 +173,7 @@ class CommitReasonsTest {
 
         private void takeRareStep() {
             switch (random.nextInt(8)) {
-                case 0 -> topic.makeAgain();
+                case 0 -> topic.makeAgain(hasIds && random.nextBoolean());
                 case 1 -> topic.addPartition();
                 case 2, 3 -> topic.groupOffsets.clear();
                 default -> connector.losePartitions();
@@ -134,8 +182,7 @@ class CommitReasonsTest {
 
         void checkReasons() {
             topic.groupOffsets.forEach((partition, committed) -> assertThat(LongStream.range(
-                                    excusesDeleted && topic.generation > 0 ? topic.earliest(partition) : 0,
-                                    committed.offset())
+                                    0, topic.withOldOffset.contains(partition) ? 0 : committed.offset())
                             .mapToObj(offset -> new Place(topic.generation, partition.partition(), offset))
                             .filter(place -> !accounted.contains(place) && !(hasFoundEvent && filtered.contains(place)))
                             .toList())
@@ -157,6 +204,7 @@ class CommitReasonsTest {
         private boolean isAtEnd() {
             return topic.partitions.stream()
                     .allMatch(partition -> topic.groupOffsets.containsKey(partition)
+                            && !topic.withOldOffset.contains(partition)
                             && topic.groupOffsets.get(partition).offset() == topic.end(partition));
         }
 
@@ -169,8 +217,13 @@ class CommitReasonsTest {
             private final GroupOffsets offsets;
             private final TopicReader reader;
             private List<Place> batch = new ArrayList<>();
+            private boolean hasJoined;
 
             Connector(String wantedKind, boolean keepsRefused) {
+                this(wantedKind, keepsRefused, "live", bookmark);
+            }
+
+            Connector(String wantedKind, boolean keepsRefused, String run, LaggingBookmark ofRun) {
                 this.wantedKind = wantedKind;
                 this.keepsRefused = keepsRefused;
                 LayoutOptions options = new LayoutOptions();
@@ -180,8 +233,8 @@ class CommitReasonsTest {
                 var identity = new TopicIdentity(
                         ModelTopic.NAME, "kafka", _ -> hasIds ? new Uuid(1, topic.generation) : Uuid.ZERO_UUID);
                 Positions positions = new Positions(new Mark(wantedKind));
-                bookmark.belongTo(identity);
-                offsets = new GroupOffsets(member, identity, positions, bookmark, new RefusalSamples(""));
+                ofRun.belongTo(identity);
+                offsets = new GroupOffsets(member, identity, positions, ofRun, run, new RefusalSamples(""));
                 reader = new TopicReader(member, offsets, positions, new TopicRecords(rules, true), this);
             }
 
@@ -192,8 +245,20 @@ class CommitReasonsTest {
             }
 
             void poll() throws IOException {
+                if (!hasJoined) {
+                    rejoin();
+                }
                 reader.poll(_ -> {}, () -> false);
                 reader.flush();
+            }
+
+            /** For long enough to get past the commits that are lost. */
+            void work() throws IOException {
+                for (int turn = 0; turn < 30; turn++) {
+                    poll();
+                    answerOldest();
+                    offsets.keepUp();
+                }
             }
 
             void answerOldest() {
@@ -205,12 +270,18 @@ class CommitReasonsTest {
                     answerOldest();
                 }
                 offsets.onPartitionsRevoked(topic.partitions);
-                member.rejoin();
+                rejoin();
             }
 
             void losePartitions() {
                 offsets.onPartitionsLost(topic.partitions);
+                rejoin();
+            }
+
+            private void rejoin() {
+                hasJoined = true;
                 member.rejoin();
+                offsets.onPartitionsAssigned(member.assignment());
             }
 
             @Override
@@ -246,10 +317,8 @@ class CommitReasonsTest {
 
     /** A kill loses what was noted since the last save. */
     private static final class LaggingBookmark implements Bookmark {
-        private record Saved(String topicId, long offset) {}
-
-        private final Map<Integer, Saved> saved = new HashMap<>();
-        private final Map<Integer, Saved> unsaved = new HashMap<>();
+        private final Map<Integer, Spot> saved = new HashMap<>();
+        private final Map<Integer, Spot> unsaved = new HashMap<>();
         private TopicIdentity topic;
 
         void belongTo(TopicIdentity ofNewRun) {
@@ -258,20 +327,14 @@ class CommitReasonsTest {
         }
 
         @Override
-        public Optional<Map<Integer, Long>> read() {
-            Map<Integer, Long> offsets = new HashMap<>();
-            saved.forEach((partition, place) -> {
-                if (place.topicId.equals(topic.id())) {
-                    offsets.put(partition, place.offset);
-                }
-            });
-            return saved.isEmpty() ? Optional.empty() : Optional.of(offsets);
+        public Map<Integer, Spot> read() {
+            return Map.copyOf(saved);
         }
 
         @Override
         public void note(Map<TopicPartition, OffsetAndMetadata> committed) {
             committed.forEach(
-                    (partition, offset) -> unsaved.put(partition.partition(), new Saved(topic.id(), offset.offset())));
+                    (partition, offset) -> unsaved.put(partition.partition(), new Spot(topic.id(), offset.offset())));
         }
 
         @Override

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -31,6 +32,9 @@ final class ModelTopic {
 
     final List<TopicPartition> partitions = new ArrayList<>();
     final Map<TopicPartition, OffsetAndMetadata> groupOffsets = new HashMap<>();
+    /** Those whose offset outlived its topic. */
+    final Set<TopicPartition> withOldOffset = new HashSet<>();
+
     int generation;
 
     private final Map<TopicPartition, List<String>> logs = new HashMap<>();
@@ -70,17 +74,23 @@ final class ModelTopic {
         earliest.put(partition, random.nextLong(earliest.get(partition), end(partition) + 1));
     }
 
-    void makeAgain() {
+    /** @param keepsOffsets as a group's new coordinator does, which never saw the deletion */
+    void makeAgain(boolean keepsOffsets) {
         generation++;
         logs.values().forEach(List::clear);
         earliest.replaceAll((_, _) -> 0L);
-        groupOffsets.clear();
+        if (!keepsOffsets) {
+            groupOffsets.clear();
+        }
+        withOldOffset.addAll(groupOffsets.keySet());
     }
 
-    /** The group's only member. One commit in five is lost. */
+    /** A member that reads every partition, unless it is given some. One commit in five is lost. */
     final class Member extends MockConsumer<byte[], byte[]> {
         private final Map<TopicPartition, Long> positions = new HashMap<>();
         private final Consumer<ConsumerRecord<byte[], byte[]>> onPolled;
+        private final Set<TopicPartition> paused = new HashSet<>();
+        List<TopicPartition> own = partitions;
 
         Member(Consumer<ConsumerRecord<byte[], byte[]>> onPolled) {
             super("none");
@@ -94,10 +104,13 @@ final class ModelTopic {
         @Override
         public synchronized ConsumerRecords<byte[], byte[]> poll(Duration timeout) {
             groupOffsets.forEach((partition, offset) -> positions.putIfAbsent(partition, offset.offset()));
-            if (!positions.keySet().containsAll(partitions)) {
-                throw new NoOffsetForPartitionException(partitions);
+            if (!positions.keySet().containsAll(own)) {
+                throw new NoOffsetForPartitionException(own);
             }
-            TopicPartition partition = anyPartition();
+            TopicPartition partition = own.get(random.nextInt(own.size()));
+            if (paused.contains(partition)) {
+                return ConsumerRecords.empty();
+            }
             long from = positions.get(partition);
             if (from < earliest.get(partition) || from > end(partition)) {
                 throw new OffsetOutOfRangeException(Map.of(partition, from));
@@ -121,6 +134,17 @@ final class ModelTopic {
                 throw new TimeoutException("the commit was lost");
             }
             groupOffsets.putAll(offsets);
+            withOldOffset.removeAll(offsets.keySet());
+        }
+
+        @Override
+        public synchronized void pause(Collection<TopicPartition> some) {
+            paused.addAll(some);
+        }
+
+        @Override
+        public synchronized void resume(Collection<TopicPartition> some) {
+            paused.removeAll(some);
         }
 
         @Override
@@ -145,7 +169,7 @@ final class ModelTopic {
 
         @Override
         public synchronized Set<TopicPartition> assignment() {
-            return Set.copyOf(partitions);
+            return Set.copyOf(own);
         }
 
         @Override

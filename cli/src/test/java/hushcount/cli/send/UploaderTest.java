@@ -29,7 +29,9 @@ class UploaderTest {
     private static final int SHARDS = 12;
 
     private final AtomicInteger counted = new AtomicInteger();
+    private final AtomicInteger countedAfterWriteOff = new AtomicInteger();
     private volatile boolean stuck = true;
+    private volatile int firstShard;
 
     @Test
     void healthyShardsGetAWholeInputWhileOneIsStuckAndNothingIsLost() throws Exception {
@@ -39,6 +41,27 @@ class UploaderTest {
     @Test
     void eventsThatComeOneAtATimeAreNotHeldUpByAStuckShard() throws Exception {
         sendBesideAStuckShard(20_000, 1);
+    }
+
+    @Test
+    void recordsThatAWriteOffMayHaveDroppedAreSentAgain() throws Exception {
+        Totals totals = new Totals();
+        try (RpcServer node = Loopback.bind(address -> new RpcServer(address, null, _ -> true))) {
+            node.register(Ingest.METHOD, request -> completedFuture(answer(request)));
+            HttpServer http = serveRoute(node.port());
+            try (HushcountClient client = connect(http)) {
+                Uploader uploader = new Uploader(client, totals, new RefusalSamples(""));
+                CompletableFuture<?> done = CompletableFuture.runAsync(() -> upload(uploader, 1000, 1000));
+                Eventually.await("the healthy shards' events", () -> counted.get() > 800);
+                firstShard = SHARDS;
+                done.join();
+                assertThat(uploader.flush().join()).isEqualTo(Receipt.FINAL);
+            } finally {
+                http.stop(0);
+            }
+        }
+        assertThat(countedAfterWriteOff).hasValue(1000);
+        assertThat(totals.of(Verdict.COUNTED)).isEqualTo(1000);
     }
 
     @Test
@@ -108,16 +131,21 @@ class UploaderTest {
         Row row = new Row(List.of("track"));
         for (int event = 0; event < events; event++) {
             byte[] text = ("listener-" + event).getBytes(UTF_8);
-            row.begin("plays", event, 1_772_000_000_000L, () -> text);
-            for (int column = 0; column < row.columns(); column++) {
-                row.set(column, text, 0, text.length);
-            }
-            uploader.add(row);
+            uploader.add(fill(row, event, text));
             if ((event + 1) % perFlush == 0) {
                 var _ = uploader.flush();
             }
         }
         uploader.flush().join();
+    }
+
+    private static Row fill(Row row, int line, byte[] text) {
+        row.begin("plays", line, 1_772_000_000_000L, () -> text);
+        row.setRereader((raw, fields) -> fill(new Row(fields), line, raw));
+        for (int column = 0; column < row.columns(); column++) {
+            row.set(column, text, 0, text.length);
+        }
+        return row;
     }
 
     private byte[] answer(byte[] request) {
@@ -126,25 +154,33 @@ class UploaderTest {
     }
 
     private Ingest.Outcome judge(Ingest.Part part) {
+        if (part.shard() < firstShard) {
+            return new Ingest.StaleRoute();
+        }
         if (stuck && part.shard() == 0) {
             return new Ingest.Busy();
         }
         Verdicts verdicts = new Verdicts(part.batch().count());
         IntStream.range(0, verdicts.size()).forEach(event -> verdicts.set(event, Verdict.COUNTED, 1));
-        counted.addAndGet(verdicts.size());
+        (part.shard() < SHARDS ? counted : countedAfterWriteOff).addAndGet(verdicts.size());
         return new Ingest.Judged(verdicts);
     }
 
-    private static HttpServer serveRoute(int ingestPort) throws IOException {
+    private byte[] route(int ingestPort) {
+        int first = firstShard;
         List<HashRange> ranges = HashRange.ALL.split(SHARDS);
         List<RouteTable.Node> replicas = List.of(new RouteTable.Node("n1", "127.0.0.1", ingestPort));
         List<RouteTable.Shard> shards = IntStream.range(0, SHARDS)
-                .mapToObj(id -> new RouteTable.Shard(id, ranges.get(id), replicas))
+                .mapToObj(id -> new RouteTable.Shard(first + id, ranges.get(id), replicas))
                 .toList();
-        byte[] route = new RouteTable(1, new IdHasher(1, 2, 3, 4), List.of("track"), shards).encode();
+        return new RouteTable(1 + first, new IdHasher(1, 2, 3, 4), List.of("track"), shards).encode();
+    }
+
+    private HttpServer serveRoute(int ingestPort) throws IOException {
         HttpServer http = Loopback.bind(address -> HttpServer.create(address, 0));
         http.createContext(RouteTable.HTTP_PATH, exchange -> {
             try (exchange) {
+                byte[] route = route(ingestPort);
                 exchange.sendResponseHeaders(200, route.length);
                 exchange.getResponseBody().write(route);
             }

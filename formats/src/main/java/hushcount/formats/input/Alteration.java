@@ -5,6 +5,7 @@ import java.math.BigDecimal;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,15 +35,24 @@ enum Alteration {
             "ObjectId\\([\"']?[0-9a-f]{24}[\"']?\\)",
             "is how MongoDB prints an id",
             text -> text.substring("ObjectId".length()).replaceAll("[()\"']", "")),
+    /** DuckDB's decimals have three places, and many locales put a dot between the thousands. So it cannot be undone. */
+    FRACTION_OR_THOUSANDS(
+            "-?[1-9][0-9]{0,2}\\.000",
+            "may be a number with a fraction, or one with a dot between its thousands",
+            UnaryOperator.identity()),
     /** As common among real ids, such as {@code 12.345}. */
     PERHAPS_GROUPED_DIGITS(
             "-?[1-9][0-9]{0,2}((\\.[0-9]{3})+| [0-9]{3})",
-            "may be a number with separators between its thousands", Alteration::withoutGrouping),
+            "may be a number with separators between its thousands", UnaryOperator.identity()),
     /** As common among real titles, such as {@code '39}. */
-    PERHAPS_TEXT_MARK(
-            "'[0-9]+", "may start with the apostrophe that marks a number as text", text -> text.substring(1));
+    PERHAPS_TEXT_MARK("'[0-9]+", "may start with the apostrophe that marks a number as text", UnaryOperator.identity());
 
-    private static final List<Alteration> ALL = List.of(values());
+    /** 1,000 is a thousand, although it also has the form of a one with a fraction. */
+    private static final List<Alteration> BY_PRECEDENCE = Stream.concat(
+                    Stream.of(FRACTION_OR_THOUSANDS, GROUPED_DIGITS), Stream.of(values()))
+            .distinct()
+            .toList();
+
     /** A double holds every integer of so many digits. */
     private static final int MOST_EXACT_DIGITS = 15;
 
@@ -68,14 +78,15 @@ enum Alteration {
             return null;
         }
         String text = value.toString();
-        // 1,000 is a thousand, although it also has the form of a one with a fraction.
-        if (GROUPED_DIGITS.form.matcher(text).matches()) {
-            return GROUPED_DIGITS;
-        }
-        return ALL.reversed().stream()
+        return BY_PRECEDENCE.stream()
                 .filter(each -> each.form.matcher(text).matches())
                 .findFirst()
                 .orElse(null);
+    }
+
+    static boolean hasFraction(Value value) {
+        Alteration alteration = value.length > ParsedEvent.MOST_VALUE_BYTES ? null : of(value);
+        return alteration == FRACTION || alteration == FRACTION_OR_THOUSANDS;
     }
 
     /** Spares nearly every value the making of a string. */
@@ -104,7 +115,7 @@ enum Alteration {
                 && (bytes[at] < 0 || ".,' ".indexOf(bytes[at]) >= 0);
     }
 
-    /** Whether so few real ids have this form that CSV refuses it. The others get a warning. */
+    /** Whether so few real ids have this form that CSV refuses it. The others are never changed, and get a warning. */
     boolean isLikely() {
         return this != PERHAPS_GROUPED_DIGITS && this != PERHAPS_TEXT_MARK;
     }
@@ -119,11 +130,19 @@ enum Alteration {
         return "(" + Excerpts.of(value.toString()) + ") " + description;
     }
 
-    /** Null if the export may have lost digits. */
-    @Nullable
     String original(Value value) {
-        String original = undo.apply(value.toString());
-        return this == FRACTION && !EXACT_INTEGER.matcher(original).matches() ? null : original;
+        return undo.apply(value.toString());
+    }
+
+    /** The end of a sentence about the field, if its {@link #original} cannot be known. */
+    @Nullable
+    String whyNotUndone(Value value) {
+        if (this == FRACTION_OR_THOUSANDS) {
+            return "; export the column as whole numbers, or give " + CsvHabit.AS_WRITTEN.option() + " if it is right";
+        }
+        return this == FRACTION && !EXACT_INTEGER.matcher(original(value)).matches()
+                ? ", and may have lost digits; export the column as text"
+                : null;
     }
 
     private static String withoutGrouping(String text) {

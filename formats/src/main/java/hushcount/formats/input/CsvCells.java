@@ -71,16 +71,20 @@ final class CsvCells {
         return false;
     }
 
-    /** Changes the value back, if the user has asked for that. */
+    /**
+     * Changes the value back, if the user has asked for that. Only a value that is refused otherwise is ever changed, or a file that
+     * is sent again as advised would count its other rows a second time.
+     */
     static @Nullable String checkAlteration(Value value, EventLayout layout, int source) {
         Alteration alteration = layout.has(CsvHabit.AS_WRITTEN) ? null : Alteration.of(value);
-        if (alteration == null || !(layout.holdsIds(source) || alteration.befallsNames())) {
+        if (alteration == null || !alteration.isLikely() || !(layout.holdsIds(source) || alteration.befallsNames())) {
             return null;
         }
-        String original = alteration.original(value);
-        if (original == null) {
-            return alteration.describe(value) + ", and may have lost digits; export the column as text";
+        String doubt = alteration.whyNotUndone(value);
+        if (doubt != null) {
+            return alteration.describe(value) + doubt;
         }
+        String original = alteration.original(value);
         if (layout.onlySelects(source) && !Condition.anyLists(layout.conditions, original)) {
             // Such as --where version=2.0.
             return null;
@@ -89,15 +93,12 @@ final class CsvCells {
             value.set(original);
             return null;
         }
-        // An event's id that is changed in the same way each time still does its job.
-        return alteration.isLikely() && !layout.mayHold(source, EventLayout.ID_PART)
-                ? "%s; give %s to read it as %s, or %s if it is right"
-                        .formatted(
-                                alteration.describe(value),
-                                CsvHabit.RESTORE.option(),
-                                Excerpts.of(original),
-                                CsvHabit.AS_WRITTEN.option())
-                : null;
+        return "%s; give %s to read it as %s, or %s if it is right"
+                .formatted(
+                        alteration.describe(value),
+                        CsvHabit.RESTORE.option(),
+                        Excerpts.of(original),
+                        CsvHabit.AS_WRITTEN.option());
     }
 
     /** Between tabs, a spreadsheet quotes and a database's dump escapes. Some cells mean one thing to each. */

@@ -35,6 +35,7 @@ final class CsvHeader {
                     .toArray();
             if (columns.length == 0
                     && (layout.mayBeAbsent(source) || (mayLackFields && layout.holdsOnlyFields(source)))) {
+                requireNoOtherName(source, layout, line);
                 columns = new int[] {ABSENT};
             } else if (columns.length != 1) {
                 String fault = columns.length == 0 ? "no column" : "more than one column";
@@ -62,6 +63,15 @@ final class CsvHeader {
                 .filter(source -> !layout.mayBeEmpty(source))
                 .mapToObj(source -> folded(layout.sources().get(source)))
                 .toList();
+    }
+
+    private void requireNoOtherName(int source, EventLayout layout, long line) throws BadInputException {
+        for (String name : names) {
+            if (layout.sourceMeantBy(name) == source && !layout.sources().contains(name)) {
+                throw new BadInputException("line %d: \"%s\" %s"
+                        .formatted(line, layout.sources().get(source), layout.adviceIfMeant(source, name)));
+            }
+        }
     }
 
     static List<String> splitAtAnySeparator(String line) {

@@ -7,8 +7,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Which fields to take from each record, and where the input keeps them. */
 public final class EventLayout {
@@ -34,6 +36,8 @@ public final class EventLayout {
 
     private boolean takesArrays;
     private int flagSource = UNREAD;
+    private int sourceWithOtherNames = UNREAD;
+    private @Nullable Pattern otherNames;
     private boolean hasOneLineRows;
     private Set<CsvHabit> habits = Set.of();
     /** For each of an event's parts, the sources that may hold it, in the order that they are tried. */
@@ -122,6 +126,29 @@ public final class EventLayout {
     public EventLayout withFlag(String name) {
         flagSource = sources.indexOf(name);
         return this;
+    }
+
+    /**
+     * For an optional column that must not be overlooked: input that lacks it, and has a column whose {@link CsvHeader#folded} name
+     * fits the pattern, is refused. It must be called before the layout is used.
+     */
+    public EventLayout withOtherNames(String name, Pattern folded) {
+        sourceWithOtherNames = sources.indexOf(name);
+        otherNames = folded;
+        return this;
+    }
+
+    /** The source that a name which is not read probably stands for, or {@link #UNREAD}. */
+    int sourceMeantBy(String name) {
+        return otherNames != null && otherNames.matcher(CsvHeader.folded(name)).matches()
+                ? sourceWithOtherNames
+                : UNREAD;
+    }
+
+    /** The rest of a sentence about that source. */
+    String adviceIfMeant(int source, String name) {
+        return "is missing, but there is \"%2$s\". Give --field '%1$s=%2$s', or leave that column out"
+                .formatted(sources.get(source), Excerpts.of(name));
     }
 
     /** Says whether each line of CSV is a row, whatever quote it leaves open. It must be called before the layout is used. */

@@ -46,12 +46,14 @@ public final class JsonEventParser {
     private final EventLayout layout;
     private final ParsedEvent event;
     private final PlainObjects plain;
+    private final LooseNames looseNames;
     private JsonParser parser = newParser(FACTORY);
 
     public JsonEventParser(EventLayout layout) {
         this.layout = layout;
         event = new ParsedEvent(layout);
         plain = new PlainObjects(layout);
+        looseNames = new LooseNames(layout, event);
     }
 
     public ParsedEvent parse(byte[] record) {
@@ -82,7 +84,7 @@ public final class JsonEventParser {
                     event.setRaw(bytes, start, to);
                     readRecord(bytes, from, to);
                 }
-                event.finish();
+                finish();
                 explainMissing(FACTORY, bytes, from, to);
             } catch (StreamConstraintsException longName) {
                 event.begin(line);
@@ -103,8 +105,20 @@ public final class JsonEventParser {
         parser = newParser(own);
         readRecord(bytes, from, to);
         parser = newParser(FACTORY);
-        event.finish();
+        finish();
         explainMissing(own, bytes, from, to);
+    }
+
+    /** JSON's text is taken as it stands, except that "77.0" beside 77 would give one listener two budgets. */
+    private void finish() {
+        for (int source : layout.choices[EventLayout.USER_PART]) {
+            Value user = event.value(source);
+            String fault = Alteration.hasFraction(user) ? CsvCells.checkAlteration(user, layout, source) : null;
+            if (fault != null) {
+                event.refuse(source, fault);
+            }
+        }
+        event.finish();
     }
 
     /** For a person at a command line, shows what the record has in place of a source. */
@@ -141,7 +155,9 @@ public final class JsonEventParser {
         if (parser.nextToken() != JsonToken.START_OBJECT) {
             throw new Malformed("an event must be a JSON object");
         }
+        looseNames.beginRecord();
         readObject(layout.paths(), 1);
+        looseNames.endRecord();
         if (parser.nextToken() == JsonToken.NOT_AVAILABLE) {
             // A line end completes or breaks any token that the record left half begun.
             feeder.feedInput(LINE_END, 0, 1);
@@ -159,7 +175,7 @@ public final class JsonEventParser {
             if (layout.listsKeys() && depth == 1 && (name.equals("stddev") || name.equals("movement_low"))) {
                 event.noteFromAnswer();
             }
-            read(wanted.named(name), next(), depth);
+            read(layout.listsKeys() && depth == 1 ? looseNames.member(name) : wanted.named(name), next(), depth);
         }
     }
 

@@ -156,13 +156,18 @@ public final class ParsedEvent {
         lacksField = false;
         missingSource = EventLayout.UNREAD;
         rawFrom = rawTo = 0;
-        for (Value value : values) {
-            value.length = MISSING;
-            value.fault = null;
-            value.items = List.of();
-            value.wasNullWord = false;
-            value.spellsNull = false;
+        for (int source = 0; source < values.length; source++) {
+            forget(source);
         }
+    }
+
+    void forget(int source) {
+        Value value = values[source];
+        value.length = MISSING;
+        value.fault = null;
+        value.items = List.of();
+        value.wasNullWord = false;
+        value.spellsNull = false;
     }
 
     void setRaw(byte[] bytes, int from, int to) {

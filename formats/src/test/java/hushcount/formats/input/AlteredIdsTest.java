@@ -59,6 +59,8 @@ class AlteredIdsTest {
                 .allSatisfy(problem ->
                         assertThat(problem).contains(written, "--csv restore to read it as " + real, "as-written"));
         assertThat(read(rows, "restore")).containsExactly("u " + real, real + " t");
+        assertThat(partsOf(cell + ",#,u,t", null)).isEmpty();
+        assertThat(partsOf(cell + ",#,u,t", "restore")).startsWith(real);
         assertThat(read(rows, "as-written")).containsExactly("u " + written, written + " t");
         assertThat(warnings).isEmpty();
     }
@@ -82,6 +84,60 @@ class AlteredIdsTest {
     void soIsJsonsText() throws IOException {
         assertThat(read(EventReaderTest.json("\"77.0\""), null)).containsExactly("u 77.0");
         assertThat(warnings).singleElement().asString().contains("77.0", "fraction");
+    }
+
+    @Test
+    void aListenerWithAFractionIsRefusedInJsonToo() throws IOException {
+        String event = "{\"event_id\":\"e\",\"time\":\"#\",\"user\":\"77.0\",\"track\":\"t\"}";
+
+        assertThat(read(event, null)).singleElement().asString().contains("\"user\" (77.0)", "--csv restore");
+        assertThat(read(event, "restore")).containsExactly("77 t");
+        assertThat(read(event, "as-written")).containsExactly("77.0 t");
+    }
+
+    @Test
+    void threeZerosAfterADotHaveTwoReadingsAndGetNeither() throws IOException {
+        assertThat(read(COMMAS + "e,#,u,77.000", null).getFirst()).contains("whole numbers");
+        assertThat(read(COMMAS + "e,#,u,77.000", "restore").getFirst()).contains("whole numbers");
+        assertThat(read(COMMAS + "e,#,u,1077.000", "restore")).containsExactly("u 1077");
+        assertThat(read(COMMAS + "e,#,u,77.000", "as-written")).containsExactly("u 77.000");
+    }
+
+    @Test
+    void aCellThatIsTakenWithoutRestoreIsTheSameIdWithIt() throws IOException {
+        List<String> pieces = List.of("1", "7", "77", "0", "00", "000", "345", ".", ".", ",", " ", "'", "-", "E7");
+        Random random = new Random(7);
+        int refused = 0;
+        for (int round = 0; round < 5000; round++) {
+            String cell = random.ints(random.nextInt(1, 6), 0, pieces.size())
+                    .mapToObj(pieces::get)
+                    .collect(Collectors.joining("", "\"", "\""));
+            String row = List.of(cell + ",#,u,t", "e,#," + cell + ",t", "e,#,u," + cell)
+                    .get(round % 3);
+
+            List<String> plain = partsOf(row, null);
+
+            refused += plain.isEmpty() ? 1 : 0;
+            if (!plain.isEmpty()) {
+                assertThat(partsOf(row, "restore")).as(row).isEqualTo(plain);
+            }
+        }
+        assertThat(refused).isBetween(50, 2500);
+    }
+
+    /** None if the row is refused. */
+    private static List<String> partsOf(String row, String habits) throws IOException {
+        ParsedEvent event = EventReader.open(
+                        new ByteArrayInputStream((COMMAS + row.replace("#", TIME)).getBytes(UTF_8)),
+                        null,
+                        EventLayout.standard(List.of("track")).withHabits(CsvHabit.parse(habits)))
+                .next();
+        return event.problem() != null
+                ? List.of()
+                : List.of(
+                        event.eventId().toString(),
+                        event.user().toString(),
+                        event.field(0).toString());
     }
 
     @Test

@@ -40,19 +40,20 @@ public final class Allowance {
                 : GaussianDay.of(day).squaredShift() / dailySquaredShift;
     }
 
-    /** Whether every day can have these settings. */
-    public boolean sustains(Parameters settings) {
-        return shareOf(settings) <= FOR_SETTINGS;
+    /** Whether every day can have the costliest of these plans. */
+    public boolean sustains(PossiblePlans plans) {
+        return plans.all().allMatch(plan -> shareOf(plan) <= FOR_SETTINGS);
     }
 
     /** The largest daily epsilon, to three digits, that it sustains with the other settings as they are. */
-    public OptionalDouble largestEpsilonFor(Parameters settings) {
+    public OptionalDouble largestEpsilonFor(PossiblePlans plans) {
+        Parameters settings = plans.settings();
         double largest = LEAST_EPSILON;
         // Each try calibrates a whole day, so this takes no more steps than three digits need.
         for (double tooLarge = 1.001 * Parameters.MAX_PRODUCTION_EPSILON; tooLarge > 1.0005 * largest; ) {
             double middle = Math.sqrt(largest * tooLarge);
             // An epsilon that is too small for the caps is no answer either, but any answer lies above it.
-            if (!settings.canHaveEpsilon(middle) || sustains(settings.withEpsilon(middle))) {
+            if (!settings.canHaveEpsilon(middle) || sustains(plans.withEpsilon(middle))) {
                 largest = middle;
             } else {
                 tooLarge = middle;
@@ -61,7 +62,7 @@ public final class Allowance {
         double rounded = BigDecimal.valueOf(largest)
                 .round(new MathContext(3, RoundingMode.DOWN))
                 .doubleValue();
-        return settings.canHaveEpsilon(rounded) && sustains(settings.withEpsilon(rounded))
+        return settings.canHaveEpsilon(rounded) && sustains(plans.withEpsilon(rounded))
                 ? OptionalDouble.of(rounded)
                 : OptionalDouble.empty();
     }

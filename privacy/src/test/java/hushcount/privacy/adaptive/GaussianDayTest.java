@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import hushcount.privacy.Accountant;
 import hushcount.privacy.Budget;
 import hushcount.privacy.Parameters;
+import hushcount.privacy.WatchList;
 import hushcount.privacy.SamplerError;
 import java.util.Collections;
 import java.util.SplittableRandom;
@@ -44,11 +45,11 @@ class GaussianDayTest {
     @Test
     void theLargestDailyEpsilonUsesNearlyAllOfAnAllowance() {
         Allowance month = new Allowance(8, 30, 1e-9);
-        assertThat(month.sustains(Parameters.DEFAULT)).isFalse();
-        Parameters fitted = Parameters.DEFAULT.withEpsilon(
-                month.largestEpsilonFor(Parameters.DEFAULT).orElseThrow());
-        assertThat(Guarantee.ofDays(Collections.nCopies(30, fitted)).epsilon()).isBetween(7.8, 8.0);
-        assertThat(new Allowance(0.01, 366, 1e-9).largestEpsilonFor(Parameters.DEFAULT))
+        PossiblePlans usual = new PossiblePlans(Parameters.DEFAULT, WatchList.DEFAULT);
+        assertThat(month.sustains(usual)).isFalse();
+        PossiblePlans fitted = usual.withEpsilon(month.largestEpsilonFor(usual).orElseThrow());
+        assertThat(fitted.guaranteeOf(30).epsilon()).isBetween(7.8, 8.0);
+        assertThat(new Allowance(0.01, 366, 1e-9).largestEpsilonFor(usual))
                 .isEmpty();
     }
 }

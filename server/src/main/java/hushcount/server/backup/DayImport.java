@@ -5,6 +5,7 @@ import hushcount.server.admin.DayBackups;
 import hushcount.server.admin.Refusal;
 import hushcount.server.control.orders.ClosedDay;
 import hushcount.server.control.orders.Protocol;
+import hushcount.server.control.plan.CeilingGuard;
 import hushcount.server.view.Day;
 import hushcount.server.view.StagedImport;
 import hushcount.server.view.View;
@@ -14,15 +15,18 @@ import java.util.function.Supplier;
 import tools.jackson.databind.JsonNode;
 
 /**
- * Takes in one count of a past day: it is staged, marked in the object store once its shards are in, and then closed, which shows it.
- * Disks that are put back forget the closing, but the mark then refuses any other count of that day. The methods block, and throw
- * {@link Refusal}.
+ * Takes in one count of a past day. It is staged, pinned once its shards are in, marked in the object store, and then closed, which
+ * shows it. Disks that are put back forget the closing, but the mark then refuses any other count of that day. The methods block, and
+ * throw {@link Refusal}.
  */
 public record DayImport(
         Supplier<View> freshView,
         Function<Protocol.Restoration, JsonNode> controller,
         Predicate<Day> shardsAreIn,
-        Marks marks) {
+        Marks marks,
+        CeilingGuard ceiling) {
+    private static final long NO_VERSION = 0;
+
     /** Without a store, nothing is marked or refused. */
     public interface Marks {
         boolean has(View view, Day count);
@@ -39,49 +43,73 @@ public record DayImport(
         if (!inputDigest.matches("\\p{XDigit}{16}")) {
             throw new Refusal(400, DayBackups.IMPORT_HEADER + " must be 16 hex digits.");
         }
-        ClosedDay day = new ClosedDay(counted.day().importedFrom(inputDigest));
+        Day day = counted.day().importedFrom(inputDigest);
+        long toReplace = finishEarlierThan(operator, day);
         View view = freshView.get();
-        StagedImport earlier = view.schedule().importing();
-        if (earlier != null && !earlier.day().equals(day.day()) && marks.has(view, earlier.day())) {
-            finish(operator, earlier);
+        marks.requireNoOther(view, day);
+        if (view.importableDays().contains(day.number())) {
+            ceiling.requireRoomForImport(view, day.plan());
         }
-        marks.requireNoOther(view, day.day());
-        long staged = controller
-                .apply(new Protocol.Restoration(operator, day, false, 0L))
-                .required("staged")
-                .asLong();
-        if (staged != 0) {
-            if (!shardsAreIn.test(day.day())) {
+        long staged = stage(operator, day, toReplace);
+        if (staged != NO_VERSION) {
+            if (!shardsAreIn.test(day)) {
                 throw new Refusal(
                         DayBackups.SHARDS_FIRST, "Not every counter shard of the day is in. Run the import again.");
             }
-            marks.put(freshView.get(), day.day());
-            var _ = controller.apply(new Protocol.Restoration(operator, day, true, staged));
+            // Naming its own version pins it. A leader that runs 6.0.0 stages it anew if another has come between.
+            long pinned = stage(operator, day, staged);
+            if (pinned == staged) {
+                markAndClose(operator, new StagedImport(day, staged));
+            } else if (pinned != NO_VERSION) {
+                throw new Refusal(409, "Another import has begun. Run one at a time.");
+            }
         }
         // This node must serve the day from its answer on.
         var _ = freshView.get();
     }
 
+    private long stage(String operator, Day day, long seenVersion) {
+        return controller
+                .apply(new Protocol.Restoration(operator, new ClosedDay(day), false, seenVersion))
+                .required("staged")
+                .asLong();
+    }
+
+    private void markAndClose(String operator, StagedImport count) {
+        marks.put(freshView.get(), count.day());
+        var _ = controller.apply(
+                new Protocol.Restoration(operator, new ClosedDay(count.day()), true, count.version()));
+    }
+
     /**
-     * A count that was stopped between its mark and its closing is the only one that its day may ever show, so no other takes its
-     * place. The newcomer must start over, since its plans have not learnt from that count.
+     * A count that was stopped between its pinning and its closing may be the only one that its day can ever show, so it is closed
+     * first. Its shards were in, and if some are away now, they are repaired like those of any closed day.
+     *
+     * @return the version of such a count if it can no longer come in, as past the retention. It must not keep other days out.
      */
-    private void finish(String operator, StagedImport marked) {
-        String day = Minutes.formatDay(marked.day().number());
-        if (!shardsAreIn.test(marked.day())) {
-            throw new Refusal(
-                    503, "An earlier import of " + day + " must be finished first, and some of its shards are away.");
+    private long finishEarlierThan(String operator, Day newcomer) {
+        View view = freshView.get();
+        StagedImport earlier = view.schedule().importing();
+        if (earlier == null
+                || earlier.day().equals(newcomer)
+                || !(earlier.mustBeFinished() || marks.has(view, earlier.day()))) {
+            return NO_VERSION;
         }
         try {
-            var _ = controller.apply(
-                    new Protocol.Restoration(operator, new ClosedDay(marked.day()), true, marked.version()));
+            markAndClose(operator, earlier);
         } catch (Refusal refusal) {
             if (refusal.status() == 503) {
                 throw refusal;
             }
-            // That day can no longer come in, as after a change of the budget, which must not keep the others out.
-            return;
+            return earlier.version();
         }
-        throw new Refusal(409, "An earlier import of " + day + " has now been finished. Run the import again.");
+        // The newcomer's next plans would learn from a count that nobody is shown, so it starts over.
+        if (earlier.day().number() == newcomer.number()) {
+            throw new Refusal(
+                    409,
+                    "An earlier import of %s has now been finished. Run the import again."
+                            .formatted(Minutes.formatDay(newcomer.number())));
+        }
+        return NO_VERSION;
     }
 }

@@ -9,6 +9,7 @@ import hushcount.server.admin.Refusal;
 import hushcount.server.control.link.ControllerLink;
 import hushcount.server.control.orders.ClosedDay;
 import hushcount.server.control.orders.Protocol;
+import hushcount.server.control.plan.CeilingGuard;
 import hushcount.server.counter.copy.Backups;
 import hushcount.server.settings.StoreSettings;
 import hushcount.server.view.Day;
@@ -41,8 +42,8 @@ record DayRestore(ControllerLink controller, Backups archives, StoreRestore stor
         return Optional.empty();
     }
 
-    DayImport importer(DayImport.Marks marks) {
-        return new DayImport(this::view, order -> await(controller.restore(order)), this::shardsAreIn, marks);
+    DayImport importer(DayImport.Marks marks, CeilingGuard ceiling) {
+        return new DayImport(this::view, order -> await(controller.restore(order)), this::shardsAreIn, marks, ceiling);
     }
 
     /** The store may be gone, so the nodes keep the day until it has been read back from there. */

@@ -11,9 +11,11 @@ import hushcount.server.control.link.ControllerLink;
 import hushcount.server.control.orders.ClosedDay;
 import hushcount.server.control.orders.ControllerBackup;
 import hushcount.server.control.orders.Protocol;
+import hushcount.server.control.plan.CeilingGuard;
 import hushcount.server.counter.CounterService;
 import hushcount.server.counter.copy.Backups;
 import hushcount.server.counter.file.DamageException;
+import hushcount.server.identity.Ceiling;
 import hushcount.server.identity.Genesis;
 import hushcount.server.identity.Token;
 import hushcount.server.peer.Peers;
@@ -91,7 +93,7 @@ public final class SealedBackups implements DayBackups {
         archives = counter.backups();
         store = new StoreRestore(env, peers, controller, counter.remoteDays());
         days = new DayRestore(controller, archives, store);
-        imports = days.importer(importMarks);
+        imports = days.importer(importMarks, new CeilingGuard(genesis.ceiling()));
         byte[] secret = ByteBuffer.allocate(2 * Long.BYTES)
                 .putLong(genesis.countKey().k0())
                 .putLong(genesis.countKey().k1())
@@ -182,12 +184,15 @@ public final class SealedBackups implements DayBackups {
         try {
             if (file.endsWith(CONTROLLER_SUFFIX)) {
                 ObjectNode content = openJson(upload, in, ObjectNode.class);
+                Optional<JsonNode> places = Optional.ofNullable(content.remove(BOOKMARKS));
+                ControllerBackup backup = Json.MAPPER.treeToValue(content, ControllerBackup.class);
+                requireUnderCeiling(backup);
                 // First, since the rest lets connectors in.
-                Optional.ofNullable(content.remove(BOOKMARKS)).ifPresent(bookmarks::restore);
+                places.ifPresent(bookmarks::restore);
                 JsonNode answer = await(controller.restore(new Protocol.ControllerRestoration(
                         upload.caller(),
                         upload.keepOwnToken(),
-                        Json.MAPPER.treeToValue(content, ControllerBackup.class))));
+                        backup)));
                 // This node must refuse a revoked token from its answer on.
                 await(controller.freshView());
                 return answer;
@@ -225,6 +230,15 @@ public final class SealedBackups implements DayBackups {
             throw new Refusal(400, file + " cannot be restored: " + e.getMessage() + ".");
         } catch (IOException e) {
             throw new Refusal(503, file + " was not restored: " + e.getMessage() + ".");
+        }
+    }
+
+    /** Whoever has a copy of the first folders can make a backup with any settings. */
+    private void requireUnderCeiling(ControllerBackup backup) {
+        Ceiling ceiling = genesis.ceiling();
+        if (ceiling != null && !ceiling.allowsDay(backup.settings().privacy())) {
+            throw new Refusal(
+                    409, "That backup's settings are above this cluster's ceiling, so this cluster has not made it.");
         }
     }
 

@@ -23,7 +23,7 @@ public interface Bucket {
     /** For the caller to close. */
     InputStream get(String name) throws IOException;
 
-    /** The sizes of the objects whose names start so. */
+    /** The sizes of all objects whose names start so. It fails if the store may have left some out. */
     NavigableMap<String, Long> list(String prefix) throws IOException;
 
     /**

@@ -74,7 +74,8 @@ public final class S3Bucket implements Bucket {
                 .overrideConfiguration(
                         own -> own.defaultProfileFile(ProfileFile.aggregator().build())
                                 .apiCallTimeout(FOR_REQUEST)
-                                .addExecutionInterceptor(new GoogleGenerations()))
+                                .addExecutionInterceptor(new GoogleGenerations())
+                                .addExecutionInterceptor(new WholeListings()))
                 // Many stores know neither Amazon's newer checksums nor its chunks. All check an MD5.
                 .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
                 .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
@@ -266,6 +267,12 @@ public final class S3Bucket implements Bucket {
             throw new IOException(
                     "cannot %s in s3://%s/%s: %s".formatted(action, address.bucket(), address.folder(), reason(e)), e);
         }
+    }
+
+    /** Whether one of its methods failed because the keys do not allow the request. */
+    public static boolean isDenial(IOException failure) {
+        return failure.getCause() instanceof S3Exception refusal
+                && refusal.statusCode() == HttpURLConnection.HTTP_FORBIDDEN;
     }
 
     private static String reason(RuntimeException failure) {

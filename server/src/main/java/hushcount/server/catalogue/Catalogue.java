@@ -63,6 +63,8 @@ public final class Catalogue {
     /** Those guesses go by one place in so many, and the items' index has the hashes of those places in memory. */
     private static final int PLACES_A_LANDMARK = 128;
 
+    private static final int CELL_OF_RELEASED = 1 + DETAILS.indexOf(RELEASED);
+
     /** Rows of version 1 have no ids. */
     private static final int DETAILS_OF_VERSION_1 = 5;
 
@@ -655,6 +657,7 @@ public final class Catalogue {
             at += Character.BYTES + text.length;
         }
         cells.addAll(Collections.nCopies(DETAILS.size() - storedDetails, ""));
+        cells.set(CELL_OF_RELEASED, ReleaseDates.ofStored(cells.get(CELL_OF_RELEASED)));
         return new Row(cells.getFirst(), cells.subList(1, cells.size()));
     }
 

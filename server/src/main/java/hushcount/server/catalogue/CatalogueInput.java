@@ -7,15 +7,15 @@ import hushcount.formats.input.KeyRecords;
 import hushcount.server.admin.Refusal;
 import java.io.IOException;
 import java.io.InputStream;
+import java.time.LocalDate;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param separators for a detail, what stands between several values in one cell
  * @param dateFormat the pattern of release dates that do not start with their year
  * @param keepsSpaces whether spaces around the field's values are part of them
+ * @param today the embargo's day in UTC
  */
 public record CatalogueInput(
         String field,
@@ -36,12 +37,17 @@ public record CatalogueInput(
         Map<String, String> separators,
         @Nullable String dateFormat,
         boolean keepsSpaces,
-        Set<CsvHabit> habits) {
+        Set<CsvHabit> habits,
+        LocalDate today) {
     /** So many records are read ahead, to see which columns hold lists. */
     private static final int FIRST_RECORDS = 200;
 
     /** The column of a file of changes that takes a record's item out. */
     public static final String WITHDRAWN = "withdrawn";
+
+    /** What else a column of release dates is called, in lower case and without spaces or punctuation. */
+    private static final Pattern OTHER_NAME_OF_RELEASED = Pattern.compile(
+            ".*(released?|street|embargo)(date|day|time|year|at$|on$|ts$|dt$|utc|until).*|(date|time)(of)?released?");
 
     /** Takes the records as rows: the item, and then each of {@link Catalogue#DETAILS}. */
     public interface Sink {
@@ -50,15 +56,19 @@ public record CatalogueInput(
         /** Comes only if {@link #WITHDRAWN} is among the details. */
         default void withdraw(String item) {}
 
-        /** Comes last, with the columns that some record has, if only as empty text. */
-        default void end(Set<String> givenColumns) throws IOException {}
+        /** Comes after a record's rows, if it does not have some columns at all, not even as empty text. */
+        default void lacks(String item, List<String> columns) {}
+
+        default void end() throws IOException {}
     }
 
-    private record Cells(List<String> values, List<List<String>> items, long line) {
-        static Cells of(KeyRecords record, int columns, BitSet given) {
-            Cells cells = new Cells(new ArrayList<>(columns), new ArrayList<>(columns), record.line());
-            for (int column = 0; column < columns; column++) {
-                given.set(column, given.get(column) || record.has(column));
+    private record Cells(List<String> values, List<List<String>> items, List<String> lacking, long line) {
+        static Cells of(KeyRecords record, List<String> columns) {
+            Cells cells = new Cells(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), record.line());
+            for (int column = 0; column < columns.size(); column++) {
+                if (!record.has(column)) {
+                    cells.lacking.add(columns.get(column));
+                }
                 cells.values.add(record.value(column));
                 cells.items.add(record.items(column));
             }
@@ -83,7 +93,7 @@ public record CatalogueInput(
         if (!details.containsAll(separators.keySet())) {
             throw new Refusal(400, "Only these columns can be split: " + String.join(", ", details) + ".");
         }
-        ReleaseDates dates = new ReleaseDates(dateFormat);
+        ReleaseDates dates = new ReleaseDates(dateFormat, today);
         List<ListCells> lists = Catalogue.DETAILS.stream()
                 .map(detail ->
                         new ListCells(detail, separators.getOrDefault(detail, separators.get(nameColumnOf(detail)))))
@@ -93,13 +103,13 @@ public record CatalogueInput(
                 EventLayout.ofFields(columns, details, renamed)
                         .withArrays()
                         .withFlag(renamed.getOrDefault(WITHDRAWN, WITHDRAWN))
+                        .withOtherNames(Catalogue.RELEASED, OTHER_NAME_OF_RELEASED)
                         .withHabits(habits),
                 keepsSpaces);
         List<List<String>> previous = List.of();
-        BitSet given = new BitSet();
         Deque<Cells> ahead = new ArrayDeque<>();
         while (ahead.size() < FIRST_RECORDS && records.next()) {
-            ahead.add(Cells.of(records, columns.size(), given));
+            ahead.add(Cells.of(records, columns));
         }
         if (ahead.isEmpty()) {
             throw new BadInputException("it has no records");
@@ -110,7 +120,7 @@ public record CatalogueInput(
                         .learnFrom(ahead.stream().map(cells -> cells.values.get(columns.lastIndexOf(detail)))));
         int withdrawn = columns.lastIndexOf(WITHDRAWN);
         while (!ahead.isEmpty() || records.next()) {
-            Cells record = ahead.isEmpty() ? Cells.of(records, columns.size(), given) : ahead.remove();
+            Cells record = ahead.isEmpty() ? Cells.of(records, columns) : ahead.remove();
             if (withdrawn > 0 && isTrue(record.values.get(withdrawn), record.line)) {
                 out.withdraw(record.values.getFirst());
                 continue;
@@ -131,11 +141,13 @@ public record CatalogueInput(
                     out.add(row);
                 }
             }
+            if (!record.lacking.isEmpty()) {
+                out.lacks(record.values.getFirst(), record.lacking);
+            }
             previous = values;
         }
-        out.end(given.stream().mapToObj(columns::get).collect(Collectors.toSet()));
-        return Stream.of(lists.stream().flatMap(ListCells::notes), dates.note().stream(), records.notes().stream())
-                .flatMap(notes -> notes)
+        out.end();
+        return Stream.concat(lists.stream().flatMap(ListCells::notes), records.notes().stream())
                 .toList();
     }
 
@@ -205,13 +217,11 @@ public record CatalogueInput(
     private static List<String> datesOf(List<String> texts, ReleaseDates dates, long line) throws BadInputException {
         List<String> read = new ArrayList<>();
         for (String text : texts) {
-            read.add(
-                    text.isEmpty()
-                            ? ""
-                            : dates.read(text)
-                                    .orElseThrow(() -> new BadInputException(
-                                            "line %d: \"released\" (%s) must be a date such as 2026-03-06, a month or a year, or fit the pattern of --date-format, such as M/d/yyyy. A time's zone must be an offset or a full name, such as -05:00 or America/New_York"
-                                                    .formatted(line, text))));
+            try {
+                read.add(text.isEmpty() ? "" : dates.read(text));
+            } catch (BadInputException e) {
+                throw new BadInputException("line %d: \"released\" (%s) %s".formatted(line, text, e.getMessage()));
+            }
         }
         return read;
     }

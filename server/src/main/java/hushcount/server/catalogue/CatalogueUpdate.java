@@ -7,7 +7,6 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 
@@ -57,30 +56,29 @@ public final class CatalogueUpdate implements CatalogueInput.Sink {
         return before == null;
     }
 
-    /** A column that the changes lack altogether was probably forgotten, and an emptied date would lift an embargo. */
+    /** A column that a record lacks was probably forgotten, and a lost label would hide the track from its own. */
     @Override
-    public void end(Set<String> givenColumns) throws IOException {
-        List<String> lacking = stored.columns().stream()
-                .filter(column -> !givenColumns.contains(column))
-                .toList();
-        for (Iterator<Row> rows = stored.allRows().iterator(); rows.hasNext(); ) {
-            Row row = rows.next();
-            Change change = changes.get(row.item());
-            if (change == null) {
-                out.add(Stream.concat(Stream.of(row.item()), row.details().stream())
-                        .toList());
-            } else if (change == Change.REPLACED) {
-                requireNothingIn(lacking, row);
+    public void lacks(String item, List<String> columns) {
+        for (String column : columns) {
+            if (stored.columns().contains(column)
+                    && stored.rowsOf(item).stream()
+                            .anyMatch(row -> !row.details()
+                                    .get(Catalogue.DETAILS.indexOf(column))
+                                    .isEmpty())) {
+                throw refusal(
+                        "a record has no \"%s\", which the %s \"%s\" would lose. Give each record whole, with empty text for what is to go"
+                                .formatted(column, stored.field(), item));
             }
         }
     }
 
-    private void requireNothingIn(List<String> columns, Row row) {
-        for (String column : columns) {
-            if (!row.details().get(Catalogue.DETAILS.indexOf(column)).isEmpty()) {
-                throw refusal(
-                        "the file has no \"%s\", which the %s \"%s\" would lose. Give each record whole, with empty text for what is to go"
-                                .formatted(column, stored.field(), row.item()));
+    @Override
+    public void end() throws IOException {
+        for (Iterator<Row> rows = stored.allRows().iterator(); rows.hasNext(); ) {
+            Row row = rows.next();
+            if (!changes.containsKey(row.item())) {
+                out.add(Stream.concat(Stream.of(row.item()), row.details().stream())
+                        .toList());
             }
         }
     }

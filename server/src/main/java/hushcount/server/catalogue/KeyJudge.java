@@ -5,7 +5,9 @@ import hushcount.server.store.LruCache;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
@@ -119,6 +121,47 @@ public final class KeyJudge {
     public boolean tellsItsOwner(Map<String, String> key) {
         return key.keySet().containsAll(scopedColumns)
                 || key.containsKey(edition.orElse(present).field());
+    }
+
+    /** False if the reader can see no key that has these fields and, where one is given for a field, that value. */
+    public boolean maySeeKeyWith(List<String> fields, Map<String, String> values) {
+        Map<String, String> key = new HashMap<>();
+        for (String field : fields) {
+            String allowed = scope.where().getOrDefault(field, List.of("")).getFirst();
+            key.put(field, values.getOrDefault(field, allowed));
+        }
+        if (!scope.allowsFieldsOf(key) || !tellsItsOwner(key)) {
+            return false;
+        }
+        String item = values.get(present.field());
+        return item == null
+                || fields.containsAll(scopedColumns)
+                || present.latestRowsOf(item).stream().anyMatch(row -> scope.covers(row, present.field()));
+    }
+
+    /** Those of the values, by their fields, that the reader may be told unasked. */
+    public Map<String, String> shownAmong(Map<String, String> values) {
+        Map<String, String> shown = new TreeMap<>(values);
+        shown.keySet().removeIf(field -> !showsValue(field, values));
+        return shown;
+    }
+
+    private boolean showsValue(String field, Map<String, String> values) {
+        String value = Objects.requireNonNull(values.get(field));
+        List<String> own = scope.where().get(field);
+        if (own != null) {
+            return own.contains(value);
+        }
+        if (Catalogue.DETAILS.contains(field)) {
+            return scope.equals(Scope.ALL)
+                    || (seen.columns().contains(field) && seen.hasRowWith(Map.of(), Map.of(field, value)));
+        }
+        // Without a catalogue, nothing tells which field is the track's.
+        boolean mayBeItem = present.rows() == 0 || field.equals(present.field());
+        boolean areHerEvents = values.keySet().containsAll(scope.where().keySet()) && scope.allowsFieldsOf(values);
+        return !mayBeItem
+                || areHerEvents
+                || (present.rows() > 0 && !seen.rowsOf(value).isEmpty());
     }
 
     private boolean remembered(Question question, BooleanSupplier answer) {

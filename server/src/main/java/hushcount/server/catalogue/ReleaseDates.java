@@ -1,5 +1,6 @@
 package hushcount.server.catalogue;
 
+import hushcount.formats.input.BadInputException;
 import hushcount.formats.input.TimeFormat;
 import hushcount.privacy.WatchList;
 import hushcount.server.admin.Refusal;
@@ -22,8 +23,18 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Reads a catalogue's release dates. Whether 4/5/2024 is in April or in May is never guessed: that takes a pattern. */
+/**
+ * Reads a catalogue's release dates. Whether 4/5/2024 is in April or in May is never guessed: that takes a pattern.
+ *
+ * <p>Every date that leaves this class is in UTC and has a year from 1000 to 9999, so dates sort as text just as their first instants
+ * do. The embargo relies on that, here and in PostgreSQL.
+ */
 final class ReleaseDates {
+    private static final String LAST_DAY = "9999-12-31";
+    private static final String LAST_MINUTE = LAST_DAY + "T23:59Z";
+    /** Go and .NET write this day for a date that was never set. */
+    private static final String UNSET = "0001-01-01";
+
     /**
      * A date that starts with its year. Old records often have only a year or a month, for which MySQL writes 1999-00-00 and a
      * data frame 1999.0.
@@ -37,7 +48,7 @@ final class ReleaseDates {
     private static final Pattern WITH_FIRST_YEAR = Pattern.compile("([^y]*)yy([^y]*) from ([12][0-9]{3})");
 
     private static final Pattern TIMED = Pattern.compile(
-            "(?<date>[0-9]{4}[-/.0-9]*)[T ](?<hour>[0-9]{1,2}):(?<minute>[0-9]{2})(?::[0-9]{2}(?:[.,][0-9]+)?)?"
+            "(?<date>[0-9]{4}[-/.0-9]*)[T ](?<hour>[0-9]{1,2}):(?<minute>[0-9]{2})(?<seconds>:[0-9]{2}(?:[.,][0-9]+)?)?"
                     + "(?:\\h?(?<half>[AP]M)\\b)?\\h?(?<zone>.*)",
             Pattern.CASE_INSENSITIVE);
 
@@ -51,10 +62,11 @@ final class ReleaseDates {
 
     private final @Nullable DateTimeFormatter pattern;
 
-    private long timesWithoutOffset;
+    private final LocalDate today;
 
     /** @param pattern as {@link DateTimeFormatter} takes it */
-    ReleaseDates(@Nullable String pattern) {
+    ReleaseDates(@Nullable String pattern, LocalDate today) {
+        this.today = today;
         this.pattern = pattern == null ? null : formatter(pattern);
     }
 
@@ -86,11 +98,35 @@ final class ReleaseDates {
                         .formatted(pattern));
     }
 
+    /** A date as an earlier release stored it. One whose year cannot be meant hides its record until it is corrected. */
+    static String ofStored(String date) {
+        boolean isOdd =
+                date.startsWith("+") || date.startsWith("-") || (date.startsWith("0") && !date.startsWith(UNSET));
+        return !isOdd ? date : date.contains("T") ? LAST_MINUTE : LAST_DAY;
+    }
+
     /**
-     * As 2026-03-06T05:00Z, 2026-03-06, 2026-03 or 2026, or empty text for a database's date of zeros. Nothing if it is no date, or
-     * has a zone that cannot be read. A time is never dropped in silence, since the embargo would then end early.
+     * As 2026-03-06T05:00Z, 2026-03-06, 2026-03 or 2026, or empty text for a program's way of writing no date.
+     *
+     * @throws BadInputException with the rest of a sentence about the cell
      */
-    Optional<String> read(String text) {
+    String read(String text) throws BadInputException {
+        String date = parse(text)
+                .orElseThrow(
+                        () -> new BadInputException(
+                                "must be a date such as 2026-03-06, a month or a year, or fit the pattern of --date-format, such as M/d/yyyy. A time's zone must be an offset or a full name, such as -05:00 or America/New_York"));
+        if (date.startsWith(UNSET) && text.contains("0001")) {
+            return "";
+        }
+        if (date.startsWith(UNSET) || !ofStored(date).equals(date)) {
+            throw new BadInputException(
+                    "needs a year of four digits. For two, give the earliest year, as in --date-format 'M/d/yy from 1940'");
+        }
+        return date;
+    }
+
+    /** Nothing if it is no date, or has a zone that cannot be read. */
+    private Optional<String> parse(String text) throws BadInputException {
         try {
             Matcher timed = TIMED.matcher(text);
             if (pattern != null && fits(pattern, TimeFormat.inPlainSpelling(text))) {
@@ -115,7 +151,7 @@ final class ReleaseDates {
         return pattern.parseUnresolved(text, position) != null && position.getIndex() == text.length();
     }
 
-    private Optional<String> readBy(DateTimeFormatter formatter, String text) {
+    private Optional<String> readBy(DateTimeFormatter formatter, String text) throws BadInputException {
         TemporalAccessor parsed = formatter.parse(text);
         LocalDate date = LocalDate.from(parsed);
         LocalTime time = parsed.query(TemporalQueries.localTime());
@@ -124,7 +160,9 @@ final class ReleaseDates {
         if (zone == null) {
             // An hour from 1 to 12 without AM or PM gives no time.
             boolean hasTime = time == null ? parsed.isSupported(ChronoField.HOUR_OF_AMPM) : isAfterMidnight(time);
-            timesWithoutOffset += hasTime ? 1 : 0;
+            if (hasTime) {
+                requirePassedEverywhere(date);
+            }
             return Optional.of(date.toString());
         }
         boolean isGuessed = !zone.normalized().equals(ZoneOffset.UTC)
@@ -135,22 +173,34 @@ final class ReleaseDates {
                 : Optional.of(inUtc(date, time == null ? LocalTime.MIDNIGHT : time, zone));
     }
 
-    private Optional<String> readTimed(Matcher timed) {
+    private Optional<String> readTimed(Matcher timed) throws BadInputException {
         int hour = Integer.parseInt(timed.group("hour"));
         String half = timed.group("half");
         if (half != null) {
             hour = ChronoField.CLOCK_HOUR_OF_AMPM.checkValidIntValue(hour) % 12
                     + (half.equalsIgnoreCase("PM") ? 12 : 0);
         }
-        LocalTime time = LocalTime.of(hour, Integer.parseInt(timed.group("minute")));
+        boolean hasSeconds =
+                timed.group("seconds") != null && !timed.group("seconds").matches("[:.,0]+");
+        LocalTime time = LocalTime.of(hour, Integer.parseInt(timed.group("minute")), hasSeconds ? 1 : 0);
         Optional<String> date = readYearFirst(timed.group("date"));
         if (timed.group("zone").isEmpty()) {
-            timesWithoutOffset += isAfterMidnight(time) ? 1 : 0;
+            if (isAfterMidnight(time) && !date.orElse("").isEmpty()) {
+                requirePassedEverywhere(LocalDate.parse(date.get()));
+            }
             return date;
         }
         return date.flatMap(day -> day.isEmpty()
                 ? date
                 : zoneOf(timed.group("zone")).map(zone -> inUtc(LocalDate.parse(day), time, zone)));
+    }
+
+    /** Only then can a time without a zone be dropped: to keep just its date would end the embargo up to 36 hours early. */
+    private void requirePassedEverywhere(LocalDate date) throws BadInputException {
+        if (!date.isBefore(today.minusDays(1))) {
+            throw new BadInputException(
+                    "has a time with no offset from UTC, and may be still to come. Write it as in 2026-03-06T05:00Z, or give the date alone");
+        }
     }
 
     /** Databases write midnight for a date that has no time. */
@@ -167,21 +217,13 @@ final class ReleaseDates {
         return region.matches() ? Optional.of(ZoneId.of(region.group(1))) : Optional.empty();
     }
 
-    /** Of a time that comes twice as the clocks go back, it takes the later, so that no record is shown early. */
+    /** Of a time that comes twice as the clocks go back, it takes the later, and it rounds seconds up, so that no record is shown early. */
     private static String inUtc(LocalDate date, LocalTime time, ZoneId zone) {
         long second =
                 ZonedDateTime.of(date, time, zone).withLaterOffsetAtOverlap().toEpochSecond();
-        return WatchList.timeOf(Math.floorDiv(second, 60));
-    }
-
-    /** A warning, if some cells' times were left out. */
-    Optional<String> note() {
-        return timesWithoutOffset == 0
-                ? Optional.empty()
-                : Optional.of(String.format(
-                        Locale.ROOT,
-                        "Cells of released whose time has no offset from UTC, and was left out: %,d. Those records are shown from the start of their date in UTC. To have them hidden until their time, and watched, write their times as in 2026-03-06T05:00Z.",
-                        timesWithoutOffset));
+        String inUtc = WatchList.timeOf(Math.ceilDiv(second, 60));
+        // A warehouse's "not scheduled" is the last second of 9999, in its own zone.
+        return date.toString().equals(LAST_DAY) && inUtc.startsWith("+") ? LAST_MINUTE : inUtc;
     }
 
     private static Optional<String> readYearFirst(String text) {

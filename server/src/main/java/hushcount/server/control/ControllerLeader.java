@@ -358,7 +358,7 @@ final class ControllerLeader {
     }
 
     private Optional<DayPlan> planOrHandOver(long nowMillis) {
-        Optional<DayPlan> plan = ceiling.admit(state(), () -> days.next(state(), nowMillis));
+        Optional<DayPlan> plan = ceiling.admit(state(), asked -> days.next(asked, nowMillis));
         owesPlan = plan.isEmpty() && !ceiling.withholds(state());
         if (owesPlan) {
             handOverToOneOf(days.betterPlanners(state()));

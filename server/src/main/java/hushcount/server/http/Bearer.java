@@ -19,9 +19,9 @@ record Bearer(Token token, @Nullable Person person) {
     }
 
     /** Whether the same request would still get the same rights. */
-    boolean holdsAmong(List<Token> tokens, Predicate<Token> works) {
+    boolean holdsAmong(List<Token> tokens, Predicate<Token> works, Person.Names names) {
         return person == null
                 ? tokens.contains(token) && works.test(token)
-                : person.tokenAmong(tokens, works).equals(Optional.of(token));
+                : person.tokenAmong(tokens, works, names).equals(Optional.of(token));
     }
 }

@@ -1,7 +1,9 @@
 package hushcount.server.http;
 
+import hushcount.formats.Minutes;
 import hushcount.formats.input.CsvHabit;
 import hushcount.privacy.Parameters;
+import hushcount.privacy.WatchList;
 import hushcount.server.admin.Refusal;
 import hushcount.server.admin.Ticket;
 import hushcount.server.catalogue.Catalogue;
@@ -9,6 +11,8 @@ import hushcount.server.catalogue.CatalogueInput;
 import hushcount.server.catalogue.CatalogueStore;
 import hushcount.server.catalogue.CatalogueUpdate;
 import hushcount.server.catalogue.CatalogueWriter;
+import hushcount.server.catalogue.Scope;
+import hushcount.server.catalogue.UndatedRecords;
 import hushcount.server.read.Access;
 import hushcount.server.read.Names;
 import hushcount.server.read.release.Releases;
@@ -18,6 +22,7 @@ import hushcount.server.view.StoredCatalogue;
 import hushcount.server.view.View;
 import java.io.IOException;
 import java.io.InputStream;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -116,15 +121,29 @@ record CatalogueEndpoints(Releases releases, Access access, CatalogueStore store
         String dateFormat = query.option("date_format");
         boolean keepsSpaces = query.flag("keep_spaces");
         Set<CsvHabit> habits = CsvHabits.of(query);
-        CatalogueInput input =
-                new CatalogueInput(field, details, query.fields(), separators, dateFormat, keepsSpaces, habits);
+        int now = releases.embargoMinute();
+        CatalogueInput input = new CatalogueInput(
+                field,
+                details,
+                query.fields(),
+                separators,
+                dateFormat,
+                keepsSpaces,
+                habits,
+                LocalDate.ofEpochDay(Minutes.day(now)));
+        Scope analysts = new Scope(Map.of(), WatchList.timeOf(now));
+        Catalogue before = isUpdate ? updated : replacedIn(first, field);
         List<String> warnings = new ArrayList<>();
         InputStream body = exchange.body(MOST_BODY_MEBIBYTES, 0);
         store.store(exchange.bearer().name(), null, ticket, file -> {
             try (CatalogueWriter writer = new CatalogueWriter(file, field, store::requireRoom)) {
                 Room room = new ReadRoom(exchange);
                 CatalogueUpdate update = new CatalogueUpdate(updated, writer, room::reserve);
-                warnings.addAll(input.copy(body, isUpdate ? update : writer));
+                warnings.addAll(input.copy(
+                        body,
+                        isUpdate
+                                ? UndatedRecords.inUpdate(before, analysts, update)
+                                : UndatedRecords.inReplacement(before, analysts, writer)));
                 update.notes().forEach(warnings::add);
                 View view = releases.freshView();
                 finish(
@@ -137,6 +156,13 @@ record CatalogueEndpoints(Releases releases, Access access, CatalogueStore store
         Map<String, @Nullable Object> answer = description(exchange);
         answer.put("warnings", warnings);
         exchange.reply().json(answer);
+    }
+
+    /** Empty if no node has its file any more, or if it describes another field. */
+    private Catalogue replacedIn(View view, String field) {
+        StoredCatalogue named = view.schedule().catalogue();
+        Catalogue stored = named == null || store.isLost(named.file()) ? Catalogue.EMPTY : storedIn(view);
+        return stored.field().equals(field) ? stored : Catalogue.EMPTY;
     }
 
     private Catalogue storedIn(View view) {

@@ -4,16 +4,21 @@ import hushcount.formats.Json;
 import hushcount.formats.Minutes;
 import hushcount.formats.output.Column;
 import hushcount.formats.output.RowFormat;
+import hushcount.privacy.KeySpec;
 import hushcount.privacy.WatchList;
 import hushcount.server.admin.Refusal;
 import hushcount.server.catalogue.Catalogue;
+import hushcount.server.catalogue.KeyJudge;
 import hushcount.server.catalogue.Scope;
 import hushcount.server.read.Access;
 import hushcount.server.read.release.Counted;
+import hushcount.server.read.release.DayKeys;
+import hushcount.server.read.release.PublishedDays;
 import hushcount.server.read.release.Releases;
 import hushcount.server.read.row.RowLayout;
 import hushcount.server.read.row.Table;
 import hushcount.server.view.Incident;
+import hushcount.server.view.Schedule;
 import hushcount.server.view.StoredCatalogue;
 import java.io.IOException;
 import java.time.OffsetDateTime;
@@ -22,21 +27,27 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What a reader who keeps a copy of the counts needs beside them, because it changes after they are published. */
-record CopyEndpoints(Releases releases, Access access) {
+record CopyEndpoints(Releases releases, Access access, String clusterId) {
     /** Each minute is a search of the index of dates. */
     private static final int MOST_MINUTES_ADDED = 7 * Minutes.PER_DAY;
+
+    List<Route> routes() {
+        return List.of(
+                Route.get("/v1/catalogue/records", RequestClass.READ, this::records),
+                Route.get("/v1/incidents", RequestClass.READ, this::incidents),
+                Route.get("/v1/days", RequestClass.READ, this::days));
+    }
 
     /**
      * A version names the stored catalogue, the reader's grant, and the minute up to which embargoes have ended. While only that
      * minute moves, records can only be added, so only those are sent.
      */
-    void records(Exchange exchange) throws IOException, InterruptedException {
+    private void records(Exchange exchange) throws IOException, InterruptedException {
         Query query = new Query(exchange, Set.of());
         String known = Objects.requireNonNullElse(query.option("after"), "");
         query.requireNoMore();
@@ -53,7 +64,8 @@ record CopyEndpoints(Releases releases, Access access) {
         String edition = (stored == null ? 0 : stored.stored().toEpochMilli())
                 + "."
                 + Integer.toHexString(scope.where().hashCode())
-                + (seesAhead ? "a." : "e.");
+                // Not 6.0.0's letters: it read odd dates in another way, so a copy of its answers must be made again.
+                + (seesAhead ? "A." : "E.");
         String rest = known.startsWith(edition) ? known.substring(edition.length()) : "";
         int before = rest.matches("[0-9]{1,9}") ? Integer.parseInt(rest) : -1;
         boolean whole = before < 0 || (!seesAhead && now - before > MOST_MINUTES_ADDED);
@@ -99,37 +111,45 @@ record CopyEndpoints(Releases releases, Access access) {
                 row.details().stream().map(cell -> cell.isEmpty() ? null : cell).toArray());
     }
 
-    void incidents(Exchange exchange) {
-        new Query(exchange, Set.of()).requireNoMore();
-        List<Incident> incidents = releases.freshView().schedule().incidents();
-        Catalogue catalogue = access.catalogue(exchange.token());
+    /** Those that can mark a key which the reader may see. A condition that she may not be told is left out, which only marks more. */
+    private void incidents(Exchange exchange) {
+        Query query = new Query(exchange, Set.of());
+        String key = query.option("key");
+        query.requireNoMore();
+        Schedule schedule = releases.freshView().schedule();
+        KeyJudge judge = new KeyJudge(access.catalogue(exchange.token()), "");
+        List<List<String>> keys = key != null
+                ? List.of(List.of(key.split(",", -1)))
+                : schedule.days().stream()
+                        .flatMap(day -> new DayKeys(day).specs().stream())
+                        .map(KeySpec::fields)
+                        .distinct()
+                        .toList();
+        boolean hasScope = !exchange.token().grant().where().isEmpty();
         exchange.reply()
                 .json(Map.of(
                         "incidents",
-                        incidents.stream()
-                                .map(incident -> describe(incident, catalogue))
+                        schedule.incidents().stream()
+                                .filter(incident -> !hasScope
+                                        || keys.stream()
+                                                .anyMatch(fields -> judge.maySeeKeyWith(fields, incident.where())))
+                                .map(incident -> describe(incident, judge))
                                 .toList()));
     }
 
-    /** It leaves out the conditions that name what the reader may not see. The incident then marks more keys, and never fewer. */
-    private static Map<String, Object> describe(Incident incident, Catalogue catalogue) {
-        Map<String, String> where = new TreeMap<>(incident.where());
-        where.entrySet().removeIf(condition -> !mayName(condition.getKey(), condition.getValue(), catalogue));
+    private static Map<String, Object> describe(Incident incident, KeyJudge judge) {
         Map<String, Object> described = new LinkedHashMap<>();
         described.put("first_minute", Minutes.format(incident.firstMinute()));
         described.put("last_minute", Minutes.format(incident.lastMinute()));
-        described.put("where", where);
+        described.put("where", judge.shownAmong(incident.where()));
         return described;
     }
 
-    private static boolean mayName(String field, String value, Catalogue catalogue) {
-        Scope scope = catalogue.scope();
-        if (Catalogue.DETAILS.contains(field)) {
-            return scope.equals(Scope.ALL);
-        }
-        boolean mayBeItem = catalogue.rows() == 0 || field.equals(catalogue.field());
-        return scope.where().isEmpty()
-                || !mayBeItem
-                || (catalogue.rows() > 0 && !catalogue.rowsOf(value).isEmpty());
+    private void days(Exchange exchange) {
+        Query query = new Query(exchange, Set.of());
+        int from = Objects.requireNonNullElse(query.day("from"), 0);
+        query.requireNoMore();
+        exchange.reply()
+                .json(PublishedDays.in(releases.freshView(), from, clusterId, Access.seesAhead(exchange.token())));
     }
 }

@@ -83,7 +83,7 @@ public final class HttpApi implements AutoCloseable {
         Access access = new Access(Environment.SYSTEM, releases, counters, catalogue);
         Providers providers = new Providers();
         tickets = new TicketDesk(views, releases);
-        Tokens tokens = new Tokens(views, releases, controller, health, providers);
+        Tokens tokens = new Tokens(views, releases, controller, health, providers, access::isInCatalogue);
         routes = Stream.of(
                         new IngestEndpoints(ingest).routes(),
                         new ReadEndpoints(
@@ -92,6 +92,7 @@ public final class HttpApi implements AutoCloseable {
                                         access,
                                         config.genesis().ceiling())
                                 .routes(),
+                        new CopyEndpoints(releases, access, config.genesis().clusterId()).routes(),
                         new ReleaseStream(releases, access).routes(),
                         new OperatorEndpoints(
                                         releases,

@@ -12,6 +12,7 @@ import hushcount.server.ingest.IngestService;
 import hushcount.server.ingest.PlannedFields;
 import hushcount.wire.Greeting;
 import hushcount.wire.RouteTable;
+import hushcount.wire.Verdicts;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -25,6 +26,7 @@ import tools.jackson.core.JacksonException;
 
 /** The producers' requests. A body is read to its end before any event is sent on, so a refused one counts nothing. */
 final class IngestEndpoints {
+    private static final String WRITE_OFFS_HEADER = "Hushcount-Write-Offs";
     private static final int MOST_MEBIBYTES = 16;
     private static final int MOST_EVENTS = 100_000;
     /** The worst case is one huge string, which is held as bytes and as characters. */
@@ -44,10 +46,7 @@ final class IngestEndpoints {
     List<Route> routes() {
         return List.of(
                 Route.post("/v1/events", RequestClass.INGEST, this::events),
-                Route.get(
-                        "/v1/ingest/cluster",
-                        RequestClass.INGEST,
-                        exchange -> exchange.reply().json(Map.of("cluster", ingest.clusterId()))),
+                Route.get("/v1/ingest/cluster", RequestClass.INGEST, this::identify),
                 Route.get(
                         AcceptedTimes.HTTP_PATH,
                         RequestClass.INGEST,
@@ -61,11 +60,17 @@ final class IngestEndpoints {
                 Route.get(RouteTable.HTTP_PATH, RequestClass.INGEST, this::route));
     }
 
+    private void identify(Exchange exchange) {
+        exchange.reply().json(Map.of("cluster", ingest.clusterId(), "run", OtherNodes.runOf(ingest.view())));
+    }
+
     private void route(Exchange exchange) {
         OtherNodes.runOfRoute(ingest.view(), exchange.request().getHeaders().get(OtherNodes.DIALLED))
                 .ifPresent(run -> exchange.reply().header(Greeting.RUN_HEADER, run));
-        exchange.reply()
-                .whole(200, "application/octet-stream", ingest.encodedRoute(exchange.accepts(RouteTable.WITH_CELLS)));
+        int newestFormat = exchange.accepts(RouteTable.WITH_RESCUE)
+                ? RouteTable.FORMAT_WITH_RESCUE
+                : exchange.accepts(RouteTable.WITH_CELLS) ? RouteTable.FORMAT_WITH_CELLS : RouteTable.FORMAT;
+        exchange.reply().whole(200, "application/octet-stream", ingest.encodedRoute(newestFormat));
     }
 
     private void readBookmarks(Exchange exchange) {
@@ -137,10 +142,9 @@ final class IngestEndpoints {
         }
         // From here on events may count, so no refusal may take their verdicts' place.
         exchange.reply().guardWith(() -> {});
-        Results.write(
-                ingest.judge(exchange.token().name(), events, patienceLeft(body), exchange::keepUntil),
-                statusIfRefused,
-                exchange.reply());
+        Verdicts verdicts = ingest.judge(exchange.token().name(), events, patienceLeft(body), exchange::keepUntil);
+        exchange.reply().header(WRITE_OFFS_HEADER, ingest.writeOffs());
+        Results.write(verdicts, statusIfRefused, exchange.reply());
     }
 
     private static Duration patienceLeft(LimitedBody body) {

@@ -57,7 +57,12 @@ public final class OtherNodes {
                         || isANode(roster.nodes(), dialled)
                         || roster.level().admitsRelease5()
                 ? Optional.empty()
-                : Optional.of(view.progress().halted() ? Greeting.HALTED : view.run());
+                : Optional.of(runOf(view));
+    }
+
+    /** A halted cluster may yet become a rehearsal, so it names a run that no cluster has. */
+    static String runOf(View view) {
+        return view.progress().halted() ? Greeting.HALTED : view.run();
     }
 
     private static boolean isANode(List<NodeAddress> nodes, String dialled) {

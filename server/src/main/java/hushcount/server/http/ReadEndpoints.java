@@ -69,10 +69,7 @@ final class ReadEndpoints {
     }
 
     List<Route> routes() {
-        CopyEndpoints copies = new CopyEndpoints(releases, access);
         return List.of(
-                Route.get("/v1/catalogue/records", RequestClass.READ, copies::records),
-                Route.get("/v1/incidents", RequestClass.READ, copies::incidents),
                 Route.get("/v1/releases/latest", RequestClass.READ, this::latest),
                 Route.get("/v1/releases/{minute}/counts", RequestClass.READ, this::download),
                 Route.get("/v1/counts", RequestClass.READ, this::lookUpOne),
@@ -108,6 +105,7 @@ final class ReadEndpoints {
         Set<Extra> extras = EnumSet.noneOf(Extra.class);
         extras.addAll(query.flag("with_minute") ? Set.of(Extra.MINUTE) : Set.of());
         extras.addAll(query.flag("error_parts") ? Set.of(Extra.ERROR_PARTS) : Set.of());
+        boolean asPublished = query.flag("as_published");
         Integer minute = LocalTimes.UTC.release(exchange.segment());
         String since = query.option("since");
         Selection selection = query.selection();
@@ -119,8 +117,10 @@ final class ReadEndpoints {
         }
         exchange.reply().requireChunks();
         makeRoomForPages(exchange);
-        Listings listings = access.listings(
-                exchange.token(), release.minute(), new ReadRoom(exchange, format != RowFormat.PARQUET));
+        ReadRoom room = new ReadRoom(exchange, format != RowFormat.PARQUET);
+        Listings listings = asPublished
+                ? access.listingsAsPublished(exchange.token(), release.minute(), room)
+                : access.listings(exchange.token(), release.minute(), room);
         send(exchange, listings.all(release, period, selection, extras), format);
     }
 
@@ -139,7 +139,7 @@ final class ReadEndpoints {
                 lookUp.apply(new NewestRelease(exchange.reply(), latest, fieldsOf(query, latest)).since(since, times));
         // A sum may be too large to read on a guess at the latest release.
         Table row = minute != null
-                ? lookUp.apply(releases.at(minute))
+                ? lookUp.apply(at(minute, since, times))
                 : Collections.disjoint(query.fields().keySet(), catalogue.columns())
                         ? releases.ofLatest(atNewest)
                         : atNewest.apply(releases.latest());
@@ -159,7 +159,7 @@ final class ReadEndpoints {
         }
         Map<String, String> other = new LinkedHashMap<>(query.fields());
         other.putAll(over);
-        Release asked = minute != null ? releases.at(minute) : releases.latest();
+        Release asked = minute != null ? at(minute, since, times) : releases.latest();
         Set<String> fields = fieldsOf(query, asked);
         Release release = named(
                 exchange,
@@ -206,7 +206,8 @@ final class ReadEndpoints {
             throw new Refusal(400, "Movers need since: an earlier minute, a date, or a length of time such as 7d.");
         }
         String against = body.options().get("against");
-        Period earlier = period.shiftedBack(against == null ? period.length() : times.against(against, release));
+        Period earlier =
+                period.shiftedBack(against == null ? period.length() : times.against(against, release), releases);
         send(
                 exchange,
                 lookUps(exchange, body, List.of(new Stop(earlier), new Stop(period)))
@@ -278,7 +279,7 @@ final class ReadEndpoints {
             last = to != null && newest == latest.minute() ? to : Math.max(newest, Objects.requireNonNullElse(from, 0));
         }
         int first = from != null ? from : times.days().startOfDayAt(last);
-        View view = releases.viewFor(last);
+        View view = releases.viewFor(per == null ? first : per.startOf(first, times.days()), last);
         ReadRoom room = new ReadRoom(exchange);
         Timeline timeline = per != null
                 ? Timeline.per(view, first, last, per, times.days(), room)
@@ -408,7 +409,7 @@ final class ReadEndpoints {
             @Nullable String since,
             LocalTimes times) {
         if (minute != null) {
-            return named(exchange, releases.at(minute));
+            return named(exchange, at(minute, since, times));
         }
         Release latest = releases.latest();
 
@@ -420,13 +421,18 @@ final class ReadEndpoints {
     private Release release(Exchange exchange, KeyListBody body, LocalTimes times) {
         Integer minute = times.release(body.options().get("minute"));
         if (minute != null) {
-            return named(exchange, releases.at(minute));
+            return named(exchange, at(minute, body.options().get("since"), times));
         }
         Release latest = releases.latest();
         return named(
                 exchange,
                 new NewestRelease(exchange.reply(), latest, fieldsOf(exchange, body, latest))
                         .since(body.options().get("since"), times));
+    }
+
+    private Release at(int minute, @Nullable String since, LocalTimes times) {
+        Release release = releases.at(minute);
+        return since == null ? release : releases.knowingAllFrom(times.startOfPeriod(since, release) - 1, release);
     }
 
     private static Release named(Exchange exchange, Release release) {

@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalInt;
 import org.eclipse.jetty.http.HttpStatus;
 import org.jspecify.annotations.Nullable;
 
@@ -52,11 +53,12 @@ final class ReleaseStream {
         } else {
             selection.checkIn(releases.view(), from, access.catalogue(exchange.token()));
         }
+        int first = firstMinute(from, to);
         Reply reply = exchange.reply();
         reply.requireChunks();
         reply.start(200, RowFormat.NDJSON.mediaType());
         Duration patience = Duration.ZERO;
-        for (int minute = Math.max(from, releases.view().firstPossibleMinute()); minute <= to; patience = HEARTBEAT) {
+        for (int minute = first; minute <= to; patience = HEARTBEAT) {
             View view = releases.awaitPast(minute, patience);
 
             if (minute < view.progress().nextMinute()) {
@@ -68,6 +70,19 @@ final class ReleaseStream {
             }
             reply.push();
         }
+    }
+
+    /** A reader never comes back to a minute that it has passed, so the stream passes none that an import may yet fill. */
+    private int firstMinute(int from, int to) {
+        View view = releases.viewOfImports(from, to);
+        OptionalInt open = view.importableDays().lastWithin(from, to);
+        if (open.isPresent()) {
+            throw new Refusal(
+                    Refusal.Type.MAY_BE_IMPORTED,
+                    "%s has no release so far, but can still be imported, so a stream does not pass it. Import it, or read from %s on."
+                            .formatted(Minutes.formatDay(open.getAsInt()), Minutes.formatDay(open.getAsInt() + 1)));
+        }
+        return Math.max(from, view.firstPossibleMinute());
     }
 
     private void write(Exchange exchange, View view, int minute, @Nullable Selection selection)

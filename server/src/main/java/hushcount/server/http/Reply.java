@@ -39,6 +39,8 @@ final class Reply extends OutputStream {
     /** An answer has a slow reader once it has waited so long for the connection, in all. */
     private static final Duration SLOW_READER = Duration.ofMillis(250);
 
+    private static final String UNTYPED = "about:blank";
+
     /** RFC 9457. */
     private record Problem(String type, String title, int status, String detail) {}
 
@@ -107,14 +109,23 @@ final class Reply extends OutputStream {
         held.writeByte('\n');
     }
 
+    void problem(Refusal refusal) {
+        Refusal.Type type = refusal.type();
+        problem(type == null ? UNTYPED : type.uri(), refusal.status(), String.valueOf(refusal.getMessage()));
+    }
+
     void problem(int status, String detail) {
+        problem(UNTYPED, status, detail);
+    }
+
+    private void problem(String type, int status, String detail) {
         broken = response.isCommitted();
         if (!broken) {
             held.clear();
             whole(
                     status,
                     "application/problem+json",
-                    Json.write(new Problem("about:blank", HttpStatus.getMessage(status), status, detail)));
+                    Json.write(new Problem(type, HttpStatus.getMessage(status), status, detail)));
             held.writeByte('\n');
         }
     }

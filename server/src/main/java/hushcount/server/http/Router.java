@@ -117,7 +117,7 @@ final class Router extends Handler.Abstract {
             (URGENT.contains(name) && !inFlood ? Urgency.RELEASE : Urgency.BULK).adopt();
             answer(route, Objects.requireNonNull(route.match(path)), request, reply, inFlood);
         } catch (Refusal refusal) {
-            reply.problem(refusal.status(), String.valueOf(refusal.getMessage()));
+            reply.problem(refusal);
         } catch (TokenLimits.Exceeded limit) {
             reply.problem(429, String.valueOf(limit.getMessage()), limit.retryAfterSeconds());
         } catch (CheckedFile.UnreadableException e) {

@@ -136,7 +136,7 @@ final class SignOnEndpoints {
         }
         Person person = providers.check(registration, tokens.getIDToken(), nonce);
         List<Token> all = releases.view().topology().tokens();
-        if (person.tokenAmong(all, _ -> true).isEmpty()) {
+        if (person.tokenAmong(all, _ -> true, (_, _) -> true).isEmpty()) {
             List<String> missing = person.missingClaims(all);
             throw new Refusal(
                     403,

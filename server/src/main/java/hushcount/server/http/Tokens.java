@@ -6,6 +6,7 @@ import hushcount.env.Environment;
 import hushcount.server.admin.ControllerClient;
 import hushcount.server.admin.Refusal;
 import hushcount.server.admin.TokenExpiry;
+import hushcount.server.http.signon.Person;
 import hushcount.server.http.signon.Providers;
 import hushcount.server.identity.Role;
 import hushcount.server.identity.Token;
@@ -39,6 +40,7 @@ final class Tokens {
     private final NodeHealth health;
     private final ControllerClient controller;
     private final Providers providers;
+    private final Person.Names names;
     // Strangers can tie up no more threads than this.
     private final Semaphore secondLooks = new Semaphore(8);
 
@@ -52,7 +54,14 @@ final class Tokens {
         }
     }
 
-    Tokens(ClusterView views, Releases releases, ControllerClient controller, NodeHealth health, Providers providers) {
+    Tokens(
+            ClusterView views,
+            Releases releases,
+            ControllerClient controller,
+            NodeHealth health,
+            Providers providers,
+            Person.Names names) {
+        this.names = names;
         this.providers = providers;
         this.views = views;
         this.health = health;
@@ -102,7 +111,7 @@ final class Tokens {
 
     private boolean holdsIn(View view, Bearer bearer) {
         // The restore by which the owner ends the wait must still get its answer.
-        return bearer.equals(OWNER) || bearer.holdsAmong(view.topology().tokens(), this::works);
+        return bearer.equals(OWNER) || bearer.holdsAmong(view.topology().tokens(), this::works, names);
     }
 
     /** @param secret a token's own, an ID token, or an {@link OwnersProof} */
@@ -122,7 +131,7 @@ final class Tokens {
                         .filter(person -> person.hasBegunAt(
                                 views.realTime(Environment.SYSTEM).latestMillis()))
                         .flatMap(person ->
-                                person.tokenAmong(tokens, this::works).map(token -> new Bearer(token, person))));
+                                person.tokenAmong(tokens, this::works, names).map(token -> new Bearer(token, person))));
     }
 
     private boolean standsIn(String proof) {

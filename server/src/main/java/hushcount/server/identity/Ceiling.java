@@ -3,6 +3,7 @@ package hushcount.server.identity;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.adaptive.Allowance;
+import hushcount.privacy.adaptive.PossiblePlans;
 import hushcount.server.settings.Settings;
 import java.util.Optional;
 import java.util.OptionalDouble;
@@ -59,21 +60,34 @@ public record Ceiling(
                 : Optional.of(new Allowance(window.epsilon(), window.days(), delta));
     }
 
+    /** Whether one day may have that budget. Every release has checked this much, so stored settings can be held to it. */
+    public boolean allowsDay(Parameters day) {
+        return (epsilon == null || day.epsilon() <= epsilon) && (delta == null || day.delta() <= delta);
+    }
+
     /** Throws {@link IllegalArgumentException} for settings above it. */
     public void check(Settings settings) {
         check("epsilon", settings.privacy().epsilon(), epsilon);
         check("delta", settings.privacy().delta(), delta);
-        allowance().ifPresent(allowance -> check(settings.privacy(), allowance));
+        if (settings.privacy().keys().stream()
+                .anyMatch(key -> !key.rule().kept().rows().isEmpty())) {
+            throw new IllegalArgumentException(
+                    "rollups.kept cannot be used under a ceiling, since measuring a table spends a budget that the cluster cannot count");
+        }
+        if (window != null) {
+            check(settings.possiblePlans(), window);
+        }
     }
 
-    /** Settings stay until they are changed, so they must fit on every day of a window. */
-    private void check(Parameters privacy, Allowance allowance) {
-        if (privacy.keys().stream().anyMatch(key -> !key.rule().kept().rows().isEmpty())) {
-            throw new IllegalArgumentException("rollups.kept cannot be used under the ceiling of " + window
-                    + ", since measuring a table spends a budget that the cluster cannot count");
-        }
-        if (!allowance.sustains(privacy)) {
-            OptionalDouble largest = allowance.largestEpsilonFor(privacy);
+    /**
+     * Settings stay until they are changed, so they must fit on every day of a window. A total is stated at its days' own delta, where a
+     * smaller one gives a larger epsilon, so they must fit at that.
+     */
+    private static void check(PossiblePlans plans, Window window) {
+        Parameters privacy = plans.settings();
+        Allowance allowance = new Allowance(window.epsilon(), window.days(), privacy.delta());
+        if (!allowance.sustains(plans)) {
+            OptionalDouble largest = allowance.largestEpsilonFor(plans);
             throw new IllegalArgumentException(
                     "privacy.epsilon = %s a day is above the ceiling of %s, which is fixed when a cluster is created. %s"
                             .formatted(

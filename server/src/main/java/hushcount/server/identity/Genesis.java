@@ -57,9 +57,6 @@ public record Genesis(
 
     public Genesis {
         settings.checkFor(testClockMillis != null);
-        if (ceiling != null) {
-            ceiling.check(settings);
-        }
     }
 
     public Genesis(
@@ -75,7 +72,11 @@ public record Genesis(
         this(clusterId, listenerKey, eventKey, countKey, counterShards, nodes, settings, tokens, testClockMillis, null);
     }
 
+    /** Only a new cluster's settings are checked, since those that an earlier release has accepted must still open. */
     public Genesis under(@Nullable Ceiling limit) {
+        if (limit != null) {
+            limit.check(settings);
+        }
         return new Genesis(
                 clusterId,
                 listenerKey,

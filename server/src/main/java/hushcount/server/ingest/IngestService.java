@@ -18,7 +18,6 @@ import hushcount.server.identity.Token;
 import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
 import hushcount.server.view.ClusterView;
-import hushcount.server.view.Origin;
 import hushcount.server.view.Progress;
 import hushcount.server.view.RealTime;
 import hushcount.server.view.View;
@@ -28,7 +27,6 @@ import hushcount.wire.Greeting;
 import hushcount.wire.Ingest;
 import hushcount.wire.Payload;
 import hushcount.wire.RouteTable;
-import hushcount.wire.Verdict;
 import hushcount.wire.Verdicts;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -181,15 +179,25 @@ public final class IngestService implements AutoCloseable {
         return routes().forProducers();
     }
 
-    /** Released clients cannot read a table with cells, and send to every node. */
-    public byte[] encodedRoute(boolean withCells) {
-        return withCells ? routes().encoded() : route().withCells(List.of()).encode();
+    /** A client that cannot read a table with cells sends to every node. */
+    public byte[] encodedRoute(int newestFormat) {
+        return routes().encoded(Math.clamp(newestFormat, RouteTable.FORMAT, RouteTable.FORMAT_WITH_RESCUE));
+    }
+
+    /** For a producer that holds earlier acknowledgements back: it sends their events again if this changes. */
+    public String writeOffs() {
+        return routes().writeOffs();
     }
 
     /** Answers {@link Ingest#ROUTE_METHOD}. */
     public CompletableFuture<byte[]> routeAfter(byte[] request) {
-        boolean same = request.length > 0 && new ByteReader(request).readLong() == view().version();
-        return CompletableFuture.completedFuture(same ? new byte[0] : encodedRoute(request.length > 0));
+        if (request.length == 0) {
+            return CompletableFuture.completedFuture(encodedRoute(RouteTable.FORMAT));
+        }
+        ByteReader in = new ByteReader(request);
+        boolean same = in.readLong() == view().version();
+        int newestFormat = in.remaining() > 0 ? in.readByte() : RouteTable.FORMAT_WITH_CELLS;
+        return CompletableFuture.completedFuture(same ? new byte[0] : encodedRoute(newestFormat));
     }
 
     /** Answers an {@link Ingest} request from the binary port. */
@@ -242,13 +250,14 @@ public final class IngestService implements AutoCloseable {
             String source, EventBuffer buffer, Duration patience, Consumer<CompletableFuture<?>> heldUntil)
             throws InterruptedException {
         try {
-            Origin origin = view().topology().origin();
+            String writeOffs = writeOffs();
             CompletableFuture<Verdicts> sent = engine().send(buffer);
             heldUntil.accept(sent);
             Verdicts verdicts = awaitVerdicts(sent, buffer.size(), patience);
-            View view = view();
-            if (!view.topology().origin().equals(origin)) {
-                withdrawAbandoned(verdicts, view);
+            // Sound shards answer at once, and their events may be given up while the request still waits for a lost
+            // one.
+            if (!writeOffs().equals(writeOffs)) {
+                verdicts.withdrawAcknowledgements();
             }
             count("http", source, List.of(verdicts));
             return verdicts;
@@ -256,17 +265,6 @@ public final class IngestService implements AutoCloseable {
             LOG.error("The engine that forwards events has failed, and will be replaced", e);
             // Some may have been counted, so each gets "retry".
             return new Verdicts(buffer.size());
-        }
-    }
-
-    /** Sound shards answer at once, and the day may be abandoned while the request still waits for a lost one. */
-    private static void withdrawAbandoned(Verdicts verdicts, View view) {
-        for (int event = 0; event < verdicts.size(); event++) {
-            if (verdicts.verdict(event).acknowledged()
-                    && verdicts.minute(event) < view.topology().origin().firstMinute()
-                    && !(view.standing(verdicts.minute(event)) instanceof View.Published)) {
-                verdicts.set(event, Verdict.RETRY);
-            }
         }
     }
 

@@ -9,6 +9,7 @@ import hushcount.server.view.Progress;
 import hushcount.server.view.View;
 import hushcount.wire.IdHasher;
 import hushcount.wire.RouteTable;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -22,7 +23,7 @@ final class Routes {
     private final String self;
     private final Cells cells;
     private final RouteTable table;
-    private byte @Nullable [] encoded;
+    private final Map<Integer, byte[]> encoded = new HashMap<>();
     private @Nullable RouteTable own;
 
     Routes(Genesis genesis, View view, String self) {
@@ -41,11 +42,9 @@ final class Routes {
         return table;
     }
 
-    synchronized byte[] encoded() {
-        if (encoded == null) {
-            encoded = table.encode();
-        }
-        return encoded;
+    synchronized byte[] encoded(int newestFormat) {
+        return encoded.computeIfAbsent(
+                newestFormat, format -> table.forFormat(format).encode());
     }
 
     /** For events that came over HTTP. This node's cell needs no door, and the others' begin with its own relays. */
@@ -89,7 +88,21 @@ final class Routes {
                 fields(view),
                 view.topology().ledgers().stream()
                         .map(shard -> route(shard, nodes))
-                        .toList());
+                        .toList(),
+                List.of(),
+                lastRescue(view));
+    }
+
+    private static long lastRescue(View view) {
+        return view.topology().ledgers().stream()
+                .mapToLong(LedgerShard::lastRescue)
+                .max()
+                .orElse(0);
+    }
+
+    /** A text that changes whenever acknowledged events may have been dropped, and at no other time. */
+    String writeOffs() {
+        return view.run() + "." + table.lastRescue();
     }
 
     /** An event may count in any day that is planned and not closed, but none that a restore has halted. */

@@ -16,6 +16,7 @@ import hushcount.server.read.release.Room;
 import hushcount.server.read.release.Stop;
 import hushcount.server.store.LruCache;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -45,7 +46,12 @@ public final class Access {
     }
 
     public Catalogue catalogue(Token token) {
-        return catalogues.current().within(scopeOf(token));
+        return catalogues.current().within(scopeOf(token, Integer.MAX_VALUE));
+    }
+
+    /** Like {@link #listings}, under the embargo that held when the minute was published, however far the cluster has come since. */
+    public Listings listingsAsPublished(Token token, int minute, Room room) {
+        return listings(scoped(catalogues.current().within(scopeOf(token, minute + 1)), minute, List.of()), room);
     }
 
     public Names names(Token token, @Nullable List<String> columns, int most, Room room) {
@@ -60,7 +66,7 @@ public final class Access {
 
     /** Reads one day's listed keys at a time, up to a minute. */
     public Listings listings(Token token, int minute, Room room) {
-        return listings(scoped(token, minute, List.of()), room);
+        return listings(scoped(catalogue(token), minute, List.of()), room);
     }
 
     public FieldValues fieldValues(Token token, List<Stop> stops, Room room) {
@@ -78,22 +84,32 @@ public final class Access {
     }
 
     private ScopedCounters scoped(Token token, List<Stop> stops) {
-        return scoped(token, stops.getLast().release().minute(), stops);
+        return scoped(catalogue(token), stops.getLast().release().minute(), stops);
     }
 
-    private ScopedCounters scoped(Token token, int lastMinute, List<Stop> stops) {
-        Catalogue seen = catalogue(token);
+    private ScopedCounters scoped(Catalogue seen, int lastMinute, List<Stop> stops) {
         CounterReader all = counters.forRequest(lastMinute);
         return new ScopedCounters(all, charts.reader(all, seen), new Editions(seen, stops));
     }
 
     /** The embargo goes by the cluster's time, which neither this node's clock nor the request can move ahead. */
-    private Scope scopeOf(Token token) {
+    private Scope scopeOf(Token token, int latestMinute) {
+        return new Scope(
+                token.grant().where(),
+                seesAhead(token) ? "" : WatchList.timeOf(Math.min(latestMinute, releases.embargoMinute())));
+    }
+
+    /** A label's token sees only that label's records, so those are its own. */
+    public static boolean seesAhead(Token token) {
         Grant grant = token.grant();
-        // A label's token sees only that label's records, so those are its own.
-        boolean seesAhead = token.role() == Role.OPERATOR
+        return token.role() == Role.OPERATOR
                 || grant.seesAhead() != null
                 || grant.where().containsKey("label");
-        return new Scope(grant.where(), seesAhead ? "" : WatchList.timeOf(releases.embargoMinute()));
+    }
+
+    /** For working out a person's scope, so it is bound by none. */
+    public boolean isInCatalogue(String column, String name) {
+        Catalogue whole = catalogues.current();
+        return whole.columns().contains(column) && whole.hasRowWith(Map.of(), Map.of(column, name));
     }
 }

@@ -25,6 +25,8 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -96,21 +98,27 @@ public final class PrivacyReport {
         if (afterLoss.isEmpty() && (until == null || until > today())) {
             releases.requireCheckedStart();
         }
-        int lastEnded = Minutes.day(releases.view().progress().nextMinute()) - 1;
-        if (to < firstDayThatMayHaveSpent(releases.view(), to) || to > afterLoss.orElse(lastEnded)) {
+        View view = releases.viewOfImports(from == null ? 0 : Minutes.firstOf(from), Minutes.lastOf(to));
+        int lastEnded = Minutes.day(view.progress().nextMinute()) - 1;
+        boolean mayLackImports = from != null && (afterLoss.isPresent() || view.mayHaveForgottenDays());
+        if ((to < firstDayThatMayHaveSpent(view, to) && !mayLackImports) || to > afterLoss.orElse(lastEnded)) {
             var _ = day(to); // Refuses a day before the cluster, or one without a plan yet.
+            view = releases.view();
         }
-        View view = releases.view();
-        SpentBudget spent = view.schedule().spent();
-        List<Integer> doubted = view.unrecordedDaysThrough(to).boxed().toList();
         int earliest = firstDayThatMayHaveSpent(view, to);
         // A cluster that lost every disk may not know when it began.
-        int first =
+        int firstCharged =
                 from == null ? earliest : view.schedule().firstPossibleMinute() == 0 ? from : Math.max(from, earliest);
+        return account(view, from != null && mayLackImports ? from : firstCharged, firstCharged, to);
+    }
+
+    /** Nothing is known of the days before the first that is charged, not even that the cluster ran on them. */
+    private static Map<String, Object> account(View view, int first, int firstCharged, int to) {
+        SpentBudget spent = view.schedule().spent();
+        Set<Integer> doubted = view.unrecordedDaysThrough(to).boxed().collect(Collectors.toSet());
         int[] mayHaveRun = IntStream.rangeClosed(first, to)
-                .filter(day -> day >= view.firstLiveDay()
-                        || spent.byDay().containsKey(day)
-                        || !view.hasImportsBeforeItsStart())
+                .filter(day ->
+                        day >= view.firstLiveDay() || spent.byDay().containsKey(day) || !view.hasUnbrokenHistory())
                 .toArray();
         List<String> unrecorded = IntStream.of(mayHaveRun)
                 .filter(day -> doubted.contains(day) || !spent.byDay().containsKey(day))
@@ -121,6 +129,7 @@ public final class PrivacyReport {
         report.put("to", Minutes.formatDay(to));
         report.put("days", to - first + 1);
         Guarantee together = Guarantee.ofDays(IntStream.of(mayHaveRun)
+                .filter(day -> day >= firstCharged)
                 .boxed()
                 .flatMap(day -> spent.charges(day, day).stream())
                 .toList());
@@ -156,8 +165,11 @@ public final class PrivacyReport {
     }
 
     private Day day(int number) {
-        View view = releases.view();
+        View view = releases.viewOfImports(Minutes.firstOf(number), Minutes.lastOf(number));
         String subject = "The day " + Minutes.formatDay(number);
+        if (view.standing(Minutes.lastOf(number)) == Unreadable.IMPORTABLE) {
+            throw Releases.refusal(Unreadable.IMPORTABLE, subject);
+        }
         if (number < Minutes.day(view.firstPossibleMinute())) {
             throw Releases.refusal(Unreadable.NEVER, subject);
         }

@@ -55,7 +55,7 @@ record ScopedCounters(CounterReader all, ChartReader charts, Editions editions) 
             throw where.isEmpty()
                     ? KeyCompletion.noRecordWith(key)
                     : new Refusal(
-                            404,
+                            Refusal.Type.OUTSIDE_SCOPE,
                             "There is no key %s within this token's scope, %s.".formatted(new TreeMap<>(key), where));
         }
     }
@@ -63,18 +63,29 @@ record ScopedCounters(CounterReader all, ChartReader charts, Editions editions) 
     @Override
     public CompletableFuture<Page> listed(
             Topology topology, Published day, @Nullable Integer since, int minute, KeyFilter filter, byte[] after) {
-        return all.listed(topology, day, since, minute, narrowed(filter, day), after);
+        return ofEveryShard(day, all.listed(topology, day, since, minute, narrowed(filter, day), after));
     }
 
     @Override
     public CompletableFuture<List<Row>> top(Topology topology, Published day, int minute, KeyFilter filter, int n) {
-        return all.top(topology, day, minute, narrowed(filter, day), n);
+        return ofEveryShard(day, all.top(topology, day, minute, narrowed(filter, day), n));
     }
 
     @Override
     public CompletableFuture<List<Row>> risers(
             Topology topology, Published day, int since, int minute, KeyFilter filter, int n) {
-        return all.risers(topology, day, since, minute, narrowed(filter, day), n);
+        return ofEveryShard(day, all.risers(topology, day, since, minute, narrowed(filter, day), n));
+    }
+
+    /** A listing needs every shard. If one was given up, its reader must learn that waiting will not help. */
+    private static <T> CompletableFuture<T> ofEveryShard(Published day, CompletableFuture<T> listing) {
+        return day.day().givenUpShards().isEmpty()
+                ? listing
+                : listing.exceptionally(_ -> {
+                    throw new Refusal(
+                            Refusal.Type.GIVEN_UP,
+                            "The release cannot be read whole: a part of its day was lost, and has been given up.");
+                });
     }
 
     @Override

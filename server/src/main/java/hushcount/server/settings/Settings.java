@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.RuleVersions;
 import hushcount.privacy.WatchList;
+import hushcount.privacy.adaptive.PossiblePlans;
 import java.time.Duration;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -63,6 +64,14 @@ public record Settings(
         return own.capRule() <= rules.capRule() && own.estimator() <= rules.estimator()
                 ? this
                 : new Settings(privacy.withVersions(rules), lateness, earliness, retentionDays, cellSize, watch, store);
+    }
+
+    public PossiblePlans possiblePlans() {
+        return new PossiblePlans(privacy, watch);
+    }
+
+    public Settings withoutWatchList() {
+        return new Settings(privacy, lateness, earliness, retentionDays, cellSize, new WatchList(0, watch.points()), store);
     }
 
     public Settings withLateness(Lateness other) {

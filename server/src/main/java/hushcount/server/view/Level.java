@@ -17,7 +17,9 @@ public record Level(int current, int ordered) {
     public static final Level FIRST = at(4);
 
     private static final int OF_RELEASE_5 = 5;
+    private static final int OF_RELEASE_6 = 6;
     private static final RuleVersions RULES_OF_RELEASE_5 = new RuleVersions(3, 5);
+    private static final RuleVersions RULES_OF_RELEASE_6 = new RuleVersions(3, 6);
 
     public static Level at(int level) {
         return new Level(level, level);
@@ -26,6 +28,11 @@ public record Level(int current, int ordered) {
     /** While this holds, members may run 5.0.0 or go back to it, so nothing may be sent or logged that it cannot read. */
     public boolean admitsRelease5() {
         return current <= OF_RELEASE_5;
+    }
+
+    /** The same for 6.0.0. */
+    public boolean admitsRelease6() {
+        return current <= OF_RELEASE_6;
     }
 
     /** Such a cluster has not yet named its store's writer, nor recorded its former retention. */
@@ -47,6 +54,6 @@ public record Level(int current, int ordered) {
         if (admitsRelease5()) {
             return RULES_OF_RELEASE_5;
         }
-        return RuleVersions.NEWEST;
+        return admitsRelease6() ? RULES_OF_RELEASE_6 : RuleVersions.NEWEST;
     }
 }

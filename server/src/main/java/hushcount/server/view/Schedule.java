@@ -192,9 +192,9 @@ public record Schedule(
                 .with(LostDays.NONE);
     }
 
-    /** The files of the catalogues that its days are counted with. */
+    /** The files of the catalogues that its days are counted with, a staged import included. */
     public Set<String> frozenCatalogues() {
-        return days.stream()
+        return Stream.concat(days.stream(), stagedDay().stream())
                 .flatMap(day -> Stream.ofNullable(day.plan().catalogue()))
                 .collect(Collectors.toSet());
     }

@@ -26,8 +26,10 @@ public record View(long version, Topology topology, Schedule schedule, Progress 
     public enum Unreadable implements Standing {
         /** Only a fresh view can tell a reader so. */
         NOT_YET,
-        /** Before the cluster was created. */
+        /** Before the cluster was created, on a day that cannot be imported. */
         NEVER,
+        /** On one of the {@link ImportableDays}. Only a fresh view can tell a reader so. */
+        IMPORTABLE,
         PAST_RETENTION,
         /** After the last release of an abandoned day, or lost with a cluster that was created again. */
         ABANDONED,
@@ -36,6 +38,16 @@ public record View(long version, Topology topology, Schedule schedule, Progress 
     }
 
     public Standing standing(int minute) {
+        Standing soFar = standingWithoutImports(minute);
+        boolean hasNoRelease = soFar == Unreadable.NEVER || soFar == Unreadable.ABANDONED;
+        return hasNoRelease && importableDays().contains(Minutes.day(minute)) ? Unreadable.IMPORTABLE : soFar;
+    }
+
+    public ImportableDays importableDays() {
+        return new ImportableDays(this);
+    }
+
+    private Standing standingWithoutImports(int minute) {
         if (minute < firstPossibleMinute()) {
             return Unreadable.NEVER;
         }
@@ -93,11 +105,14 @@ public record View(long version, Topology topology, Schedule schedule, Progress 
 
     /** Whether it knows every day that it ever ran on: it is not halted, and was never rolled back, abandoned a day or replaced a lost cluster. */
     public boolean hasUnbrokenHistory() {
-        return !progress.halted()
-                && version < ROLLBACK_LEAP
-                && topology.origin().notBeforeMillis() == 0
-                && schedule.lost().equals(LostDays.NONE)
-                && schedule.unrecordedDays().isEmpty();
+        return !progress.halted() && !mayHaveForgottenDays() && schedule.lost().equals(LostDays.NONE);
+    }
+
+    /** Whether it was ever rolled back, abandoned a day or replaced a lost cluster. An import may have been lost with that. */
+    public boolean mayHaveForgottenDays() {
+        return version >= ROLLBACK_LEAP
+                || topology.origin().notBeforeMillis() != 0
+                || !schedule.unrecordedDays().isEmpty();
     }
 
     /** It tells a rehearsal from the live cluster. A rehearsal stays halted until it gets ledgers of its own, which begin at another minute. */
@@ -110,8 +125,8 @@ public record View(long version, Topology topology, Schedule schedule, Progress 
         return Minutes.day(topology.origin().firstMinute());
     }
 
-    /** Whether the days before its first were imported, so that those of them without a record were never published. */
-    public boolean hasImportsBeforeItsStart() {
+    /** Whether its closed days were imported, and so do not come from an earlier cluster. */
+    private boolean hasImportsBeforeItsStart() {
         return hasUnbrokenHistory()
                 && !schedule.days().isEmpty()
                 && schedule.days().getFirst().importedInput() != null;

@@ -138,7 +138,9 @@ class StoreDialectsTest {
             if (exchange.getRequestMethod().equals("DELETE")) {
                 exchange.sendResponseHeaders(delete(exchange, query), -1);
             } else {
-                String entries = query.containsKey("versions") ? versions(query) : objects(query);
+                String entries = query.containsKey("versions")
+                        ? versions(query)
+                        : element("IsTruncated", false) + objects(query);
                 byte[] listing = ("<ListBucketResult>" + entries + "</ListBucketResult>").getBytes(UTF_8);
                 exchange.sendResponseHeaders(200, listing.length);
                 exchange.getResponseBody().write(listing);

@@ -129,7 +129,8 @@ class CatalogueImportTest extends WithStagedNode {
     @ValueSource(
             strings = {
                 "2020-03-06T05:00Z",
-                "2020-03-06T05:00:30.000Z",
+                "2020-03-06T05:00:00.000Z",
+                "2020-03-06T04:59:00.001Z",
                 "2020-03-06 00:00:00-05",
                 "2020-03-06T14:00:00+0900",
                 "2020-03-05T23:00-06:00",
@@ -149,15 +150,19 @@ class CatalogueImportTest extends WithStagedNode {
     }
 
     @Test
-    void aTimeWithoutAnOffsetIsLeftOutWithAWarningUnlessItIsADatabasesMidnight() throws Exception {
-        assertThat(warnings("", "track,released\nhit,2020-03-06 00:00:00")).isEmpty();
-        assertThat(warnings("", "track,released\nhit,2020-03-06 05:00")).contains("no offset from UTC");
-        assertThat(warnings("", "track,released\nhit,2020/3/6 5:00 PM")).contains("no offset from UTC");
-        assertThat(warnings("?date_format=M/d/yyyy+HH:mm", "track,released\nhit,3/6/2020 17:00"))
-                .contains("no offset from UTC");
-        assertThat(warnings("?date_format=M/d/yyyy+h:mm", "track,released\nhit,3/6/2020 5:00"))
-                .contains("no offset from UTC");
-        assertThat(groups("released")).containsExactly("2020-03-06");
+    void aTimeWithoutAnOffsetIsRefusedUnlessItHasPassedEverywhereOrIsADatabasesMidnight() throws Exception {
+        assertThat(warnings("", "track,released\nhit,2030-03-06 00:00:00")).isEmpty();
+        for (String[] cell : new String[][] {
+            {"", "Y-03-06 05:00"},
+            {"", "Y/3/6 5:00 PM"},
+            {"?date_format=M/d/yyyy+HH:mm", "3/6/Y 17:00"},
+            {"?date_format=M/d/yyyy+h:mm", "3/6/Y 5:00"}
+        }) {
+            String file = "track,released\nhit," + cell[1];
+            assertThat(store(cell[0], file.replace("Y", "2030")).refusal()).contains("no offset from UTC");
+            assertThat(warnings(cell[0], file.replace("Y", "2020"))).isEmpty();
+            assertThat(groups("released")).containsExactly("2020-03-06");
+        }
     }
 
     @Test

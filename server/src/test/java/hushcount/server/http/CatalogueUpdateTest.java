@@ -45,7 +45,7 @@ class CatalogueUpdateTest extends WithStagedNode {
                 List<String> records = random.ints(0, 4)
                         .distinct()
                         .limit(random.nextInt(3))
-                        .mapToObj(artist -> track + ",a" + artist + (artist == 0 ? "," : ",2020"))
+                        .mapToObj(artist -> track + ",a" + artist + (artist == 0 ? ",1999" : ",2020"))
                         .toList();
                 expected.put(track, records);
                 records.forEach(record -> changes.append('|').append(record).append(','));
@@ -79,11 +79,11 @@ class CatalogueUpdateTest extends WithStagedNode {
         StagedNode.Answer answer = update("""
                 {"track":"old","withdrawn":true}
                 {"track":"unknown","withdrawn":true}
-                {"track":"hit","artist":"Di","released":""}
+                {"track":"hit","artist":"","released":"2026-04-02"}
                 """);
 
         assertThat(answer.text()).contains("did not have: 1.");
-        assertThat(records()).containsExactly("hit,Di,");
+        assertThat(records()).containsExactly("hit,,2026-04-02");
     }
 
     @Test

@@ -64,6 +64,19 @@ class EndedAccessTest extends WithStagedNode {
     }
 
     @Test
+    void anAnswerAcknowledgesNothingIfAShardWasDeclaredLostMeanwhile() throws Exception {
+        node.whenJudging = () -> {
+            node.controller.lastRescue = 1;
+            node.controller.announce();
+        };
+        assertThat(node.post("ingest", "/v1/events", IngestTest.NDJSON, IngestTest.event("e"))
+                        .json()
+                        .required("results")
+                        .findValuesAsString("status"))
+                .containsExactly("retry");
+    }
+
+    @Test
     void anOrderWhoseBodyEndsAfterTheRevocationIsRefused() throws Exception {
         try (Socket socket = new Socket(node.address.host(), node.address.port())) {
             Iterator<String> statuses = new BufferedReader(new InputStreamReader(socket.getInputStream(), US_ASCII))

@@ -57,7 +57,8 @@ class RateLimitTest extends WithStagedNode {
                 counted.add(exposure);
             }
         };
-        Release release = new Releases(Environment.SYSTEM, node.controller, node.controller).latest();
+        Releases releases = new Releases(Environment.SYSTEM, node.controller, node.controller);
+        Release release = releases.latest();
         Period hour = Period.ofLength(60, release);
         Timeline timeline = Timeline.stepping(release.view(), release.minute() - 5, release.minute(), 1, room);
         KeyListBody two = KeyListBody.parse(
@@ -68,7 +69,7 @@ class RateLimitTest extends WithStagedNode {
         lookUps.series(timeline, Map.of("track", "a"));
         lookUps.many(release, null, two);
         lookUps.series(timeline, two, false);
-        lookUps.movers(hour.shiftedBack(60), hour, two);
+        lookUps.movers(hour.shiftedBack(60, releases), hour, two);
 
         assertThat(counted).extracting(Exposure::keys).containsExactly(1, 1, 2, 2, 2);
         assertThat(counted).allMatch(exposure -> exposure.days().contains(Minutes.day(release.minute())));

@@ -86,6 +86,7 @@ class ScopeTest extends WithStagedNode {
     /** {@link CopiesTest} has what incidents may name. */
     private static final Set<String> WITHOUT_KEYS = Set.of(
             "GET /v1/incidents",
+            "GET /v1/days",
             "GET /v1/releases/latest",
             "GET /v1/privacy",
             "GET /v1/privacy/budget",

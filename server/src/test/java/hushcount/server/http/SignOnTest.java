@@ -119,6 +119,44 @@ class SignOnTest extends WithStagedNode {
     }
 
     @Test
+    void aClaimThatCannotBeReadIsRefusedWithTheReasonAndSpoilsNoOtherToken() throws Exception {
+        node.controller.tokens.add(provider.tokenByClaim(null));
+        node.controller.announce();
+        Map<Object, String> reasons = Map.of(
+                IntStream.range(0, 300).mapToObj(n -> "market " + n).toList(),
+                "name too much",
+                "[US, DE]",
+                "in brackets",
+                Map.of("US", true),
+                "must be a text");
+        for (Map.Entry<Object, String> claim : reasons.entrySet()) {
+            String alone = provider.sign(provider.memberOf().claim("markets", claim.getKey()));
+            String member = provider.sign(provider.memberOf("america").claim("markets", claim.getKey()));
+
+            assertThat(node.send(node.request(alone, "/v1/top"))
+                            .json()
+                            .path("detail")
+                            .asString(""))
+                    .contains(claim.getValue());
+            assertThat(statusIn("US", member)).isEqualTo(200);
+        }
+    }
+
+    @Test
+    void aLabelWhoseNameIsInBracketsCanBeClaimed() throws Exception {
+        node.controller.tokens.add(Token.of("labels", Role.ANALYST, "labels")
+                .forGroup(new SignOn(
+                        provider.issuer, "hushcount", SignOn.USUAL_CLAIM, null, List.of(), Map.of("label", "labels"))));
+        node.controller.announce();
+        node.post("operator", "/v1/catalogue", "text/csv", "track,label\nhit,[Quay]\n");
+
+        assertThat(statusIn("US", provider.sign(provider.memberOf().claim("labels", "[Quay]"))))
+                .isEqualTo(200);
+        assertThat(statusIn("US", provider.sign(provider.memberOf().claim("labels", "[Harbour]"))))
+                .isEqualTo(403);
+    }
+
+    @Test
     void aRuleByClaimMayAlsoNeedAGroupAndGivesEachScopeItsOwnRate() throws Exception {
         node.controller.tokens.add(provider.tokenByClaim("partners"));
         node.controller.announce();

@@ -57,6 +57,8 @@ final class StagedController extends StagedViews implements ControllerClient {
     volatile int firstOfOrigin = FIRST;
     volatile int firstRetainedDay;
     volatile List<Integer> unrecordedDays = List.of();
+    volatile long lastRescue;
+
     /** The last release of the first day, which was abandoned if that is before its end. */
     volatile int endOfFirstDay = Minutes.lastOf(Minutes.day(FIRST));
 
@@ -111,7 +113,7 @@ final class StagedController extends StagedViews implements ControllerClient {
                         version,
                         new Roster(1, List.of(self), here).with(Level.at(NodeRelease.NEWEST.newestLevel())),
                         new Origin(firstOfOrigin, 0, List.of()),
-                        List.of(new LedgerShard(1, HashRange.ALL, here, 0, 0, null)),
+                        List.of(new LedgerShard(1, HashRange.ALL, here, 0, 0, null, lastRescue)),
                         List.of(here),
                         List.copyOf(tokens)),
                 new Schedule(

@@ -344,7 +344,11 @@ class WithholdingIT {
         drill.playMinute();
         drill.node("n3").kill();
 
+        drill.run("admin", "declare-controller-lost", behind.directory().root())
+                .failsWith("n1 holds more of the controller than n2");
+        whole.kill();
         goOnFrom(behind);
+        whole.start();
         Path former = whole.directory().data().resolve("former-controller");
         drill.await("the copy to be set aside", () -> Drill.hasLogged(whole, "so that is kept in"));
         behind.kill();

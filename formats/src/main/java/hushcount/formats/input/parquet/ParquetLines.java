@@ -8,6 +8,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -68,14 +70,18 @@ public final class ParquetLines extends InputStream {
         if (!Files.isRegularFile(file)) {
             return false;
         }
-        try (InputStream in = Files.newInputStream(file)) {
-            byte[] start = in.readNBytes(MAGIC.length + 1);
-            // A CSV header may start with those letters too, but no control character follows them.
-            return start.length > MAGIC.length
-                    && Arrays.equals(start, 0, MAGIC.length, MAGIC, 0, MAGIC.length)
-                    && start[MAGIC.length] > '\r'
-                    && start[MAGIC.length] < ' ';
+        try (FileChannel content = FileChannel.open(file)) {
+            return isParquet(content);
         }
+    }
+
+    public static boolean isParquet(FileChannel content) throws IOException {
+        byte[] start = Channels.newInputStream(content.position(0)).readNBytes(MAGIC.length + 1);
+        // A CSV header may start with those letters too, but no control character follows them.
+        return start.length > MAGIC.length
+                && Arrays.equals(start, 0, MAGIC.length, MAGIC, 0, MAGIC.length)
+                && start[MAGIC.length] > '\r'
+                && start[MAGIC.length] < ' ';
     }
 
     /** With every column. */
@@ -85,13 +91,19 @@ public final class ParquetLines extends InputStream {
 
     /** With at least the columns that hold these names, such as {@code context.country}. */
     public static InputStream open(Path file, Collection<String> names) throws IOException {
+        return open(file, FileChannel.open(file), names);
+    }
+
+    /** The same of a file that is open already, and which the stream closes. */
+    public static InputStream open(Path file, FileChannel content, Collection<String> names) throws IOException {
         ParquetReadOptions options = ParquetReadOptions.builder(new PlainParquetConfiguration())
                 .withCodecFactory(new Codecs())
                 .usePageChecksumVerification()
                 .build();
         try {
-            return new ParquetLines(ParquetFileReader.open(new SeekableFile(file), options), names);
+            return new ParquetLines(ParquetFileReader.open(new SeekableFile(file, content), options), names);
         } catch (IOException | RuntimeException e) {
+            content.close();
             throw new BadInputException("the Parquet file is cut short, damaged or encrypted: " + causeOf(e));
         }
     }

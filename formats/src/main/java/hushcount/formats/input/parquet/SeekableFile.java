@@ -3,22 +3,20 @@ package hushcount.formats.input.parquet;
 import java.io.IOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import org.apache.parquet.io.DelegatingSeekableInputStream;
 import org.apache.parquet.io.InputFile;
 import org.apache.parquet.io.SeekableInputStream;
 
-/** A local file that the library's messages call by its name. */
-record SeekableFile(Path path) implements InputFile {
+/** An open file that the library's messages call by its name. The library takes one stream of it, and closes that. */
+record SeekableFile(Path path, FileChannel channel) implements InputFile {
     @Override
     public long getLength() throws IOException {
-        return Files.size(path);
+        return channel.size();
     }
 
     @Override
-    public SeekableInputStream newStream() throws IOException {
-        FileChannel channel = FileChannel.open(path);
+    public SeekableInputStream newStream() {
         return new DelegatingSeekableInputStream(Channels.newInputStream(channel)) {
             @Override
             public long getPos() throws IOException {

@@ -174,13 +174,14 @@ final class ClosedDays {
                 .toList();
     }
 
-    /** A day with a shard that was given up stays, since a node may yet turn up with the only copy. */
+    /** A day stays if a shard of it was given up or its end was cut off, since a node may yet turn up with the only copy. */
     private static boolean mayLeaveTheNodes(Day day, Round round) {
         Integer localDays = round.settings().localDays();
         int today = Minutes.day(round.view().progress().nextMinute());
         return localDays != null
                 && day.number() < today - localDays
                 && !round.view().mayBeCounted(day.number())
-                && day.givenUpShards().isEmpty();
+                && day.givenUpShards().isEmpty()
+                && day.cutOff() == null;
     }
 }

@@ -122,7 +122,7 @@ public record Administration(
             Imports imports = new Imports(state);
             return order.shardsAreIn()
                     ? imports.close(backup.day(), order.importVersion())
-                    : imports.stage(backup.day());
+                    : imports.stage(backup.day(), order.importVersion());
         }
         String day = Minutes.formatDay(backup.day().number());
         if (order.shardsAreIn() && backup.longerIn(state.schedule()).isPresent()) {

@@ -113,7 +113,7 @@ public record ControllerBackup(
      * @param spared a token that stays for now, even if it was revoked
      */
     ControllerState restoreInto(ControllerState state, long nowMillis, @Nullable Token spared) {
-        ControllerState next = state.withAudit(state.unaudited(audit));
+        ControllerState next = new Incidents(state).restore(incidents, audit).withAudit(state.unaudited(audit));
         Policy policy =
                 withReturnedNodesRevoked(mergedPolicy(state), state.topology().roster());
         if (!policy.equals(state.policy()) || !next.audit().equals(state.audit())) {
@@ -130,7 +130,6 @@ public record ControllerBackup(
                 .map(next::with)
                 .orElse(next);
         next = ExpiryGuard.afterRestoring(taken, withJoinSecretsRetired(withEarlierDaysInDoubt(next)), nowMillis);
-        next = new Incidents(next).restore(incidents);
         Progress claimed = state.progress().without(Progress.Hold.UNCLAIMED);
         boolean settingsReturn = !policy.settings().equals(state.policy().settings());
         boolean ranToday = state.progress().holds(Progress.Hold.UNBEGUN)

@@ -13,7 +13,6 @@ import hushcount.server.view.Schedule;
 import hushcount.server.view.SpentBudget;
 import hushcount.server.view.StagedImport;
 import hushcount.server.view.StoredCatalogue;
-import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.Comparator;
@@ -28,17 +27,15 @@ import java.util.stream.Stream;
  *
  * <pre>
  * from       to         when
- * no record  staged     its plan and last publication arrive. They replace any other staged day.
- * staged     closed     two holders of every counter shard have its archive
+ * no record  staged     its plan and last publication arrive. They replace any other staged day that is not pinned.
+ * staged     pinned     two holders of every counter shard have its archive
+ * pinned     closed     the object store, if there is one, has its mark
  * </pre>
  *
- * <p>Only the second step shows values, and a day takes it once. So a day spends its budget once and appears whole, however often
+ * <p>Only the last step shows values, and a day takes it once. So a day spends its budget once and appears whole, however often
  * its import is killed, and however many run at the same time.
  */
 record Imports(ControllerState state) {
-    /** A day that lacks more than this, since live events may be that old, would misguide readers and the next plan. */
-    private static final Duration MOST_LEFT_OUT = Duration.ofHours(1);
-
     private static final int MOST_DAYS = 3660;
 
     ImportOutlook outlook(LocalDate from, LocalDate to) {
@@ -61,30 +58,49 @@ record Imports(ControllerState state) {
         return new ImportOutlook(state.policy().settings(), imported, Instant.ofEpochMilli(liveFromMillis()));
     }
 
-    /** The answer has the version that {@link #close} must name, or 0 if this very day is in already. */
-    Decision stage(Day day) {
+    /**
+     * The answer has the version that {@link #close} must name, or 0 if this very day is in already.
+     *
+     * @param seenVersion 0 at first. The day's own version pins it, and that of a pinned one which cannot be closed replaces that.
+     */
+    Decision stage(Day day, long seenVersion) {
         Schedule old = state.schedule();
         if (isIn(day)) {
             return answer(state, 0);
         }
-        requireSound(day);
+        requireWholeAndFree(day);
         StagedImport staged = old.importing();
-        if (staged != null && staged.day().equals(day)) {
+        boolean isStaged = staged != null && staged.day().equals(day);
+        if (staged != null && staged.mustBeFinished() && isStaged) {
             return answer(state, staged.version());
+        }
+        boolean isSeen = staged != null && staged.version() == seenVersion;
+        if (!isSeen && (seenVersion != 0 || (staged != null && staged.mustBeFinished()))) {
+            throw anotherHasBegun();
+        }
+        requirePresentSettings(day);
+        if (staged != null && isStaged) {
+            boolean pins = isSeen && !state.topology().roster().level().admitsRelease6();
+            return answer(pins ? state.with(old.with(staged.pin())) : state, staged.version());
         }
         StagedImport next = new StagedImport(day, old.version() + 1);
         return answer(CounterPlanner.grow(state, day.counterShards()).with(old.with(next)), next.version());
     }
 
-    /** @param version under which the counters were seen to have its archives. Since another was staged, they may have that one's. */
+    /**
+     * The day may have its mark by now, so it is closed with the plan that it has, whatever has become of the settings.
+     *
+     * @param version under which the counters were seen to have its archives. Since another was staged, they may have that one's.
+     */
     Decision close(Day day, long version) {
         if (isIn(day)) {
             return answer(state, 0);
         }
-        requireSound(day);
+        requireWholeAndFree(day);
         Schedule old = state.schedule();
-        if (!new StagedImport(day, version).equals(old.importing())) {
-            throw new Refusal(409, "Another import has begun. Run one at a time.");
+        StagedImport staged = old.importing();
+        if (staged == null || staged.version() != version || !staged.day().equals(day)) {
+            throw anotherHasBegun();
         }
         List<Day> days = Stream.concat(old.days().stream(), Stream.of(day))
                 .sorted(Comparator.comparingInt(Day::number))
@@ -94,9 +110,13 @@ record Imports(ControllerState state) {
         int firstLeftOut = Minutes.of(liveFromMillis());
         int last = Minutes.lastOf(day.number());
         if (firstLeftOut <= last) {
-            next = new Incidents(next).restore(List.of(new Incident(firstLeftOut, last, Map.of())));
+            next = new Incidents(next).note(new Incident(firstLeftOut, last, Map.of()));
         }
         return new Decision(next, "import " + Minutes.formatDay(day.number()), Map.of("staged", 0));
+    }
+
+    private static Refusal anotherHasBegun() {
+        return new Refusal(409, "Another import has begun. Run one at a time.");
     }
 
     private static Decision answer(ControllerState next, long version) {
@@ -110,7 +130,7 @@ record Imports(ControllerState state) {
                 .isPresent();
     }
 
-    private void requireSound(Day day) {
+    private void requireWholeAndFree(Day day) {
         requireFree(day.number(), state.schedule().spent());
         if (day.importedInput() == null
                 || day.firstMinute() != Minutes.firstOf(day.number())
@@ -118,6 +138,9 @@ record Imports(ControllerState state) {
                 || day.closing().minute() != Minutes.lastOf(day.number())) {
             throw new Refusal(400, "Only a whole day can be imported.");
         }
+    }
+
+    private void requirePresentSettings(Day day) {
         StoredCatalogue stored = state.schedule().catalogue();
         String frozen = day.plan().catalogue();
         if (!SpentBudget.covers(
@@ -148,7 +171,7 @@ record Imports(ControllerState state) {
         if (day < Math.max(state.schedule().firstRetainedDay(), Retention.firstAdmittedDay(state))) {
             throw new Refusal(410, name + " is past the retention.");
         }
-        if (liveFromMillis() < Minutes.startMillis(Minutes.firstOf(day + 1)) - MOST_LEFT_OUT.toMillis()) {
+        if (state.view().importableDays().overlapsLiveEvents(day)) {
             throw new Refusal(
                     409,
                     "%s cannot be imported: under its first time.lateness, the cluster may have counted events from %s on."
@@ -156,18 +179,7 @@ record Imports(ControllerState state) {
         }
     }
 
-    /**
-     * The earliest time of an event that the ledgers may ever have accepted. No later day reaches further back than the first one's
-     * midnight, since no lateness is over a day.
-     */
     private long liveFromMillis() {
-        int firstDay = state.view().firstLiveDay();
-        Duration limit = state.schedule()
-                .day(firstDay)
-                .map(day -> day.lateness().limit())
-                .orElse(Duration.ofDays(1));
-        return Math.min(
-                Minutes.startMillis(Minutes.firstOf(firstDay)),
-                Minutes.startMillis(state.topology().origin().firstMinute()) - limit.toMillis());
+        return state.view().importableDays().liveFromMillis();
     }
 }

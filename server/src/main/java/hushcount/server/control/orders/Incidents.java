@@ -1,10 +1,11 @@
 package hushcount.server.control.orders;
 
-import hushcount.formats.Minutes;
 import hushcount.server.admin.Refusal;
 import hushcount.server.control.orders.Administration.Decision;
 import hushcount.server.control.state.ControllerState;
+import hushcount.server.control.state.ControllerState.AuditEntry;
 import hushcount.server.view.Incident;
+import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -12,12 +13,17 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 
-/** Decides the orders about {@link Incident}s. Each is answered with all of them. */
+/**
+ * Decides the orders about {@link Incident}s. Each is answered with all of them. An incident outlasts its days, since a backup can bring
+ * them back and an export may still show them.
+ */
 record Incidents(ControllerState state) {
     /** Every change of the schedule sends all of them to every node. */
     static final int MOST = 500;
 
     private static final int MOST_CHARACTERS = 400;
+    private static final String ADD = "add-incident ";
+    private static final String REMOVE = "remove-incident ";
 
     Decision add(Incident incident) {
         if (state.topology().roster().level().admitsRelease5()) {
@@ -32,11 +38,11 @@ record Incidents(ControllerState state) {
             throw new Refusal(400, "An incident is named in at most " + MOST_CHARACTERS + " characters.");
         }
         requireKeyFields(incident);
-        List<Incident> all = with(List.of(incident));
+        List<Incident> all = allWith(incident);
         if (all.size() > MOST) {
             throw new Refusal(409, "There are " + MOST + " incidents already. Replace some by one that covers them.");
         }
-        return become(all, "add-incident " + incident.spelt());
+        return become(all, ADD + incident.spelt());
     }
 
     Decision remove(Incident incident) {
@@ -44,18 +50,55 @@ record Incidents(ControllerState state) {
                 state.schedule().incidents().stream()
                         .filter(other -> !other.equals(incident))
                         .toList(),
-                "remove-incident " + incident.spelt());
+                REMOVE + incident.spelt());
     }
 
     Decision list() {
         return new Decision(state, null, Map.of("incidents", state.schedule().incidents()));
     }
 
-    /** With a backup's too. One that was removed since comes back, which can only mark too much. */
-    ControllerState restore(List<Incident> saved) {
-        return saved.isEmpty() || state.topology().roster().level().admitsRelease5()
+    /** For a loss that the cluster knows of by itself, which no limit may keep unmarked. */
+    ControllerState note(Incident incident) {
+        return state.topology().roster().level().admitsRelease5()
                 ? state
-                : become(with(saved), "").next();
+                : become(allWith(incident), "").next();
+    }
+
+    /**
+     * Merges a backup's incidents in. If only one side has an incident, the other may have removed it or never have heard of it, which
+     * the two audit logs tell apart. So this must come before they are merged.
+     */
+    ControllerState restore(List<Incident> saved, List<AuditEntry> savedAudit) {
+        if (state.topology().roster().level().admitsRelease5()) {
+            return state;
+        }
+        List<Incident> own = state.schedule().incidents();
+        Stream<Incident> kept = own.stream()
+                .filter(incident -> saved.contains(incident) || !wasRemoved(incident, state.audit(), savedAudit));
+        Stream<Incident> returning =
+                saved.stream().filter(incident -> !wasRemoved(incident, savedAudit, state.audit()));
+        return become(inOrder(Stream.concat(kept, returning)), "").next();
+    }
+
+    /** Whether the side that lacks an incident removed it after the side that has it last added it. */
+    private static boolean wasRemoved(Incident incident, List<AuditEntry> ofHaving, List<AuditEntry> ofLacking) {
+        List<Instant> removals = timesOf(REMOVE + incident.spelt(), ofLacking);
+        int order = newest(removals).compareTo(newest(timesOf(ADD + incident.spelt(), ofHaving)));
+        // Orders under a test clock share their time. The side that knows of more removals is then the later one.
+        return order == 0
+                ? removals.size() > timesOf(REMOVE + incident.spelt(), ofHaving).size()
+                : order > 0;
+    }
+
+    private static List<Instant> timesOf(String action, List<AuditEntry> audit) {
+        return audit.stream()
+                .filter(entry -> entry.action().equals(action))
+                .map(AuditEntry::time)
+                .toList();
+    }
+
+    private static Instant newest(List<Instant> times) {
+        return times.stream().max(Comparator.naturalOrder()).orElse(Instant.MIN);
     }
 
     /** No key has a misspelt field, so it would mark every key. */
@@ -74,11 +117,12 @@ record Incidents(ControllerState state) {
         });
     }
 
-    /** In the order of time, without those whose days have expired. */
-    private List<Incident> with(List<Incident> more) {
-        return Stream.concat(state.schedule().incidents().stream(), more.stream())
-                .filter(incident ->
-                        Minutes.day(incident.lastMinute()) >= state.schedule().firstRetainedDay())
+    private List<Incident> allWith(Incident another) {
+        return inOrder(Stream.concat(state.schedule().incidents().stream(), Stream.of(another)));
+    }
+
+    private static List<Incident> inOrder(Stream<Incident> incidents) {
+        return incidents
                 .distinct()
                 .sorted(Comparator.comparingInt(Incident::firstMinute))
                 .toList();

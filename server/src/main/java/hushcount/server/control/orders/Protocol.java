@@ -31,7 +31,7 @@ public final class Protocol {
      *
      * @param shardsAreIn each counter shard was seen to have two archives that reach the day's last release. If the cluster has
      *     more of the day, the object store was seen to have the shards that are lost.
-     * @param importVersion null unless the day is being imported. Once its shards are in, it is the version that staged it.
+     * @param importVersion null unless the day is being imported. It names the staged import that the sender has seen, or is 0.
      */
     public record Restoration(
             String operator,

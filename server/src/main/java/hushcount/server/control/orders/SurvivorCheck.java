@@ -4,6 +4,7 @@ import hushcount.env.Environment;
 import hushcount.formats.Json;
 import hushcount.server.admin.Refusal;
 import hushcount.server.control.reports.NodeReports;
+import hushcount.server.control.state.ControllerMachine;
 import hushcount.server.control.state.ControllerState;
 import hushcount.server.counter.CounterService;
 import hushcount.server.identity.NodeAddress;
@@ -36,15 +37,20 @@ public final class SurvivorCheck {
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
     private static final int NODES_ASKED_FOR_RELEASE = 8;
 
-    record Question(int shard, int nextMinute) {}
+    /** What {@link PeerMethod#TESTIFY} asks. The controller's log counts as a shard, of which nothing is published. */
+    public record Question(int shard, int nextMinute) {
+        public static final Question ABOUT_THE_CONTROLLER = new Question(Math.toIntExact(ControllerMachine.GROUP), 0);
+    }
 
     /**
+     * The answer.
+     *
      * @param end of the node's copy of the ledger, also if that is stopped
      * @param whollyApplied whether that copy runs, and has applied its whole log
      * @param published the shard's cursor at the newest release, or no cursor if that has none of the shard; null if the
      *     node cannot say
      */
-    record CopyReport(
+    public record CopyReport(
             String node,
             LogEnd end,
             boolean whollyApplied,

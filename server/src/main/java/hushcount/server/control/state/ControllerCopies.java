@@ -1,6 +1,9 @@
 package hushcount.server.control.state;
 
 import hushcount.server.identity.NodeDirectory;
+import hushcount.server.raft.LogEnd;
+import hushcount.server.raft.link.GroupLink;
+import hushcount.server.raft.log.ReplicaFiles;
 import hushcount.server.raft.log.StoredReplica;
 import hushcount.server.store.Directories;
 import hushcount.server.view.View;
@@ -40,6 +43,12 @@ public final class ControllerCopies {
                     + " changed. Choose a member of the controller that has its data. If there is none, start all members"
                     + " with empty data folders, abandon the day and restore a backup.");
         }
+    }
+
+    /** How far a stopped node's copy reaches. */
+    public static LogEnd logEnd(NodeDirectory directory) throws IOException {
+        return LogEnd.of(StoredReplica.lastEntry(
+                new ReplicaFiles(presentIn(directory), GroupLink.ratisIdOf(ControllerMachine.GROUP))));
     }
 
     /** The replica must be stopped. */

@@ -13,9 +13,10 @@ import java.time.Instant;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -133,10 +134,13 @@ public record ControllerState(
         return new ControllerState(view, policy, audit, savepoints, all, receipts);
     }
 
-    /** Those of the entries that the audit log lacks. */
+    /** Those of the entries that the audit log lacks. Under a test clock an order and its repeat look alike, so each counts. */
     public List<AuditEntry> unaudited(List<AuditEntry> entries) {
-        Set<AuditEntry> known = Set.copyOf(audit);
-        return entries.stream().filter(entry -> !known.contains(entry)).toList();
+        Map<AuditEntry, Integer> unmatched = new HashMap<>();
+        audit.forEach(entry -> unmatched.merge(entry, 1, Integer::sum));
+        return entries.stream()
+                .filter(entry -> unmatched.merge(entry, -1, Integer::sum) < 0)
+                .toList();
     }
 
     private static List<AuditEntry> newest(List<AuditEntry> entries) {

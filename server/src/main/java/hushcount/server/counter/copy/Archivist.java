@@ -72,7 +72,8 @@ public final class Archivist {
         try {
             peers.repair(store, view, day);
         } catch (IOException none) {
-            int last = view.newestOf(day).orElseThrow().proof().minute();
+            // An import that is not closed yet has no release, and no log either.
+            int last = view.newestOf(day).orElseThrow(() -> none).proof().minute();
             if (!store.takeBack(view, day, last - 1) || store.load(view, day).isEmpty()) {
                 throw none;
             }

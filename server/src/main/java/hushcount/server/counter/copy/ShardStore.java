@@ -387,7 +387,7 @@ public final class ShardStore implements AutoCloseable {
     }
 
     private Stream<Publication> closings(View view) {
-        return view.schedule().days().reversed().stream()
+        return Stream.concat(view.schedule().days().reversed().stream(), view.importableDays().pinned().stream())
                 .filter(day -> !closed && shard < day.counterShards() && !day.offloaded())
                 .filter(day -> day.number() >= view.schedule().firstRetainedDay())
                 .flatMap(day -> Stream.ofNullable(day.closing()));

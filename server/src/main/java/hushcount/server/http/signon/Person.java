@@ -7,6 +7,7 @@ import hushcount.server.identity.Role;
 import hushcount.server.identity.SignOn;
 import hushcount.server.identity.Token;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -25,6 +26,11 @@ public record Person(Registration registration, IDTokenClaimsSet claims) {
             .thenComparing(token -> !token.grant().where().containsKey("label"))
             .thenComparing(token -> token.grant().seesAhead() == null)
             .thenComparing(Token::name);
+
+    /** Whether the catalogue has a name in a column. */
+    public interface Names {
+        boolean has(String column, String name);
+    }
 
     /** For logs. A person may choose a user name, so it is limited to plain signs, and the provider's own id follows it. */
     public String name() {
@@ -49,14 +55,25 @@ public record Person(Registration registration, IDTokenClaimsSet claims) {
     /**
      * The widest token of the person's groups, with the scopes of the others added where one scope can express that. So somebody who works
      * for two labels sees both. It expires with the ID token.
+     *
+     * @throws Refusal if a claim cannot be read, and the person has no token that does without it
      */
-    public Optional<Token> tokenAmong(List<Token> tokens, Predicate<Token> works) {
-        List<Token> own = tokens.stream()
-                .filter(token -> token.signOn() != null && isIn(token.signOn()))
-                .filter(works)
-                .flatMap(token -> withClaimedScope(token).stream())
-                .sorted(WIDEST_FIRST)
-                .toList();
+    public Optional<Token> tokenAmong(List<Token> tokens, Predicate<Token> works, Names names) {
+        List<Token> own = new ArrayList<>();
+        List<Refusal> unreadable = new ArrayList<>();
+        for (Token token : tokens) {
+            if (token.signOn() != null && isIn(token.signOn()) && works.test(token)) {
+                try {
+                    withClaimedScope(token, names).ifPresent(own::add);
+                } catch (Refusal refusal) {
+                    unreadable.add(refusal);
+                }
+            }
+        }
+        if (own.isEmpty() && !unreadable.isEmpty()) {
+            throw unreadable.getFirst();
+        }
+        own.sort(WIDEST_FIRST);
         return own.stream()
                 .map(Token::grant)
                 .reduce(Grant::widenedBy)
@@ -84,9 +101,11 @@ public record Person(Registration registration, IDTokenClaimsSet claims) {
     }
 
     /** Empty if a claim is missing or has no value, since a token without that part of its scope would see everything. */
-    private Optional<Token> withClaimedScope(Token token) {
+    private Optional<Token> withClaimedScope(Token token, Names names) {
         Map<String, List<String>> where = new TreeMap<>(token.grant().where());
-        Objects.requireNonNull(token.signOn()).whereFrom().forEach((name, claim) -> where.put(name, valuesOf(claim)));
+        Objects.requireNonNull(token.signOn())
+                .whereFrom()
+                .forEach((name, claim) -> where.put(name, valuesOf(claim, name, names)));
         if (where.containsValue(List.of())) {
             return Optional.empty();
         }
@@ -99,10 +118,24 @@ public record Person(Registration registration, IDTokenClaimsSet claims) {
     }
 
     /** Sorted, so that the same values are the same reader. */
-    private List<String> valuesOf(String claim) {
+    private List<String> valuesOf(String claim, String column, Names names) {
         Object given = claims.getClaim(claim);
-        return (given instanceof Collection<?> several ? several.stream() : Stream.ofNullable(given))
+        // Cognito writes several values as "[Harbour, Quay]". Names may have commas and brackets, so it cannot be
+        // split.
+        if (given instanceof String text && text.startsWith("[") && text.endsWith("]") && !names.has(column, text)) {
+            throw new Refusal(
+                    403,
+                    "Your claim %s is a text in brackets, and the catalogue has no such %s. The provider must send several values as a list."
+                            .formatted(claim, column));
+        }
+        List<?> all = (given instanceof Collection<?> several ? several.stream() : Stream.ofNullable(given)).toList();
+        List<?> values = all.stream()
                 .filter(value -> value instanceof String || value instanceof Long)
+                .toList();
+        if (values.isEmpty() && !all.isEmpty()) {
+            throw new Refusal(401, "Your claim " + claim + " must be a text, a whole number or a list of those.");
+        }
+        return values.stream()
                 .map(String::valueOf)
                 .filter(value -> !value.isBlank())
                 .distinct()

@@ -74,6 +74,10 @@ public record GroupLink(Peers peers, long groupId, Tuning tuning) {
     }
 
     public RaftGroupId ratisId() {
+        return ratisIdOf(groupId);
+    }
+
+    public static RaftGroupId ratisIdOf(long groupId) {
         return RaftGroupId.valueOf(new UUID(1, groupId));
     }
 

@@ -234,7 +234,7 @@ public final class KeyListBody {
                 try {
                     spread(readMembers(json), action);
                 } catch (Refusal e) {
-                    throw size == 1 ? e : new Refusal(e.status(), "keys[" + index + "]: " + e.getMessage());
+                    throw size == 1 ? e : e.saying("keys[" + index + "]: " + e.getMessage());
                 }
             }
             return this;

@@ -93,7 +93,7 @@ public record DayKeys(Day day) {
             if (!spec.isPublishedAt(minutes[at])) {
                 int step = spec.minutesPerRelease();
                 throw new Refusal(
-                        400,
+                        Refusal.Type.BETWEEN_RELEASES,
                         "The rollup %s is published %s, and has no value at %s. Its next release is that of %s. Ask for whole UTC %s."
                                 .formatted(
                                         spec.fields(),
@@ -123,7 +123,7 @@ public record DayKeys(Day day) {
         values.forEach((field, value) -> {
             if (!spec.rule().allows(field, value)) {
                 throw new Refusal(
-                        400,
+                        Refusal.Type.FILTERED_OUT,
                         "The rollup %s of %s has a filter on %s, which leaves \"%s\" out."
                                 .formatted(spec.fields(), Minutes.formatDay(day.number()), field, value));
             }
@@ -142,7 +142,7 @@ public record DayKeys(Day day) {
     public Refusal noKeyWith(Collection<String> fields, String remedy) {
         String keys = fieldsByIndex().stream().map(Object::toString).collect(Collectors.joining(", "));
         return new Refusal(
-                400,
+                Refusal.Type.NO_SUCH_KEY,
                 "The fields %s match no key. The keys of %s are %s. %s"
                         .formatted(fields, Minutes.formatDay(day.number()), keys, remedy));
     }

@@ -21,14 +21,18 @@ public final class Period {
     private final int length;
     private final int delaysAsOf;
 
-    /** A minute that is named must be within the cluster's history. */
+    /** A minute that is named must be within the cluster's history, which may have gaps. */
     public static Period since(int minute, Release end) {
         if (end.view().standing(minute) instanceof Unreadable why
-                && why != Unreadable.ABANDONED
+                && !isGap(end.view(), why, minute)
                 && minute < end.minute()) {
             throw Releases.refusal(why, "The minute " + Minutes.format(minute));
         }
         return ofLength(end.minute() - minute, end);
+    }
+
+    private static boolean isGap(View view, Unreadable why, int minute) {
+        return why == Unreadable.ABANDONED || (why == Unreadable.IMPORTABLE && minute >= view.firstPossibleMinute());
     }
 
     /** A length may reach back further, so that a panel of the last week also works in a cluster's first. */
@@ -112,14 +116,15 @@ public final class Period {
     }
 
     /** A period of the same length that ends so many minutes earlier. */
-    public Period shiftedBack(int minutes) {
+    public Period shiftedBack(int minutes, Releases releases) {
         if (minutes < length) {
             throw new Refusal(
                     400, "against must reach back at least as far as since, so that the periods do not overlap.");
         }
         int last = end().minute() - minutes;
         // Clamped, so that two very long lengths cannot overflow.
-        return published(end().view(), Math.max(0, last) - length + 1, last, length)
+        int first = Math.max(0, last) - length + 1;
+        return published(releases.knowingAllFrom(first, end()).view(), first, last, length)
                 .orElseThrow(() -> new Refusal(404, "No minute of the earlier period is published."));
     }
 

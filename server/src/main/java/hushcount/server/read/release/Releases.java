@@ -19,7 +19,7 @@ import java.util.stream.Collectors;
 
 /**
  * Says which minutes are published. An old view is enough to know that one is; only the controller can say that one is
- * not yet, or which is the latest.
+ * not yet, that a day has not been imported, or which is the latest.
  */
 public final class Releases {
     private static final Duration FOR_CONTROLLER = Duration.ofSeconds(5);
@@ -79,10 +79,28 @@ public final class Releases {
         return Waiting.await(env, controller.freshView(), FOR_CONTROLLER, UNSURE);
     }
 
-    /** A view whose answer for this minute, and so for all earlier ones, is true now. */
+    /** A view whose answer for this minute is true now. */
     public View viewFor(int minute) {
-        View view = view();
-        return minute < view.progress().nextMinute() ? view : freshView();
+        return viewFor(minute, minute);
+    }
+
+    /** The same for all minutes from one to another. */
+    public View viewFor(int first, int last) {
+        return last < view().progress().nextMinute() ? viewOfImports(first, last) : freshView();
+    }
+
+    /** A view that has every day which has been imported so far, from the one minute to the other. */
+    public View viewOfImports(int first, int last) {
+        return withImports(view(), first, last);
+    }
+
+    /** The same release, in a view that has all earlier ones from that minute on. */
+    public Release knowingAllFrom(int first, Release end) {
+        return in(withImports(end.view(), first, end.minute()), end.minute());
+    }
+
+    private View withImports(View known, int first, int last) {
+        return known.importableDays().firstWithin(first, last).isPresent() ? freshView() : known;
     }
 
     public Release latest() {
@@ -98,12 +116,18 @@ public final class Releases {
             guess = latestIn(view());
             answer = read.apply(guess);
         } catch (Refusal refusal) {
-            if (guess != null && confirmed(fresh).minute() == guess.minute()) {
+            if (guess != null && isSame(guess, confirmed(fresh))) {
                 throw refusal;
             }
         }
         Release latest = confirmed(fresh);
-        return answer != null && guess != null && guess.minute() == latest.minute() ? answer : read.apply(latest);
+        return answer != null && guess != null && isSame(guess, latest) ? answer : read.apply(latest);
+    }
+
+    /** An import changes the sums that end with a release. */
+    private static boolean isSame(Release guess, Release latest) {
+        return guess.minute() == latest.minute()
+                && guess.view().schedule().version() == latest.view().schedule().version();
     }
 
     private Release confirmed(CompletableFuture<View> fresh) {
@@ -126,7 +150,8 @@ public final class Releases {
         }
         if (newest == null) {
             throw new Refusal(
-                    404, "Nothing is published yet. The first release comes once the cluster's first minute is over.");
+                    Refusal.Type.NOT_PUBLISHED_YET,
+                    "Nothing is published yet. The first release comes once the cluster's first minute is over.");
         }
         return in(view, newest.minute());
     }
@@ -155,10 +180,15 @@ public final class Releases {
 
     public static Refusal refusal(Unreadable why, String subject) {
         return switch (why) {
-            case NOT_YET -> new Refusal(404, subject + " is not published yet.");
-            case NEVER -> new Refusal(404, subject + " is before the cluster was created.");
-            case ABANDONED -> new Refusal(404, subject + " has no release: it was abandoned or lost.");
-            case PAST_RETENTION -> new Refusal(410, subject + " is past the retention.");
+            case NOT_YET -> new Refusal(Refusal.Type.NOT_PUBLISHED_YET, subject + " is not published yet.");
+            case NEVER -> new Refusal(Refusal.Type.BEFORE_THE_CLUSTER, subject + " is before the cluster was created.");
+            case IMPORTABLE ->
+                new Refusal(
+                        Refusal.Type.MAY_BE_IMPORTED,
+                        subject + " is before the cluster was created, and has not been imported so far.");
+            case ABANDONED ->
+                new Refusal(Refusal.Type.NO_RELEASE, subject + " has no release: it was abandoned or lost.");
+            case PAST_RETENTION -> new Refusal(Refusal.Type.PAST_RETENTION, subject + " is past the retention.");
             case UNKNOWN -> new Refusal(503, UNSURE);
         };
     }

@@ -12,7 +12,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
-/** The releases at which a series has rows. Its view must be one from {@link Releases#viewFor} its last minute. */
+/** The releases at which a series has rows. Its view must be one from {@link Releases#viewFor(int, int)} all its minutes. */
 public final class Timeline {
     private static final int MOST_POINTS = 50_000;
     private static final int MOST_DAYS = 400;

@@ -28,6 +28,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.time.Instant;
+import java.util.function.Predicate;
+import hushcount.server.view.View;
+import hushcount.server.settings.Settings;
+import hushcount.server.admin.DayBackups;
+import hushcount.server.control.plan.CeilingGuard;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
@@ -40,6 +46,8 @@ class ImportMarksTest {
             new StoringCluster(GENESIS, PaperCluster.FIRST_MINUTE, bucket, new Random(1));
     private boolean diesBeforeClosing;
     private int counts;
+    private Predicate<Day> shardsAreIn = _ -> true;
+    private Runnable betweenSteps = () -> {};
 
     ImportMarksTest() throws IOException {
         cluster.publishThrough(PaperCluster.FIRST_MINUTE);
@@ -61,16 +69,81 @@ class ImportMarksTest {
                     cluster.paper.state = snapshots.get(random.nextInt(snapshots.size()));
                 }
                 diesBeforeClosing = random.nextInt(3) == 0;
-                try {
-                    importAnew(PAST - random.nextInt(3));
-                } catch (Refusal refusal) {
-                    assertThat(refusal.status()).isIn(409, 503);
-                }
+                tryToImport(PAST - random.nextInt(3));
                 for (Day day : cluster.view().schedule().days()) {
                     assertThat(day).as("seed %d", seed).isEqualTo(shown.computeIfAbsent(day.number(), _ -> day));
                 }
             }
             assertThat(shown).hasSizeGreaterThan(1);
+        }
+    }
+
+    /** Between any two steps of an import, another may run as far as it gets, or the budget may change. */
+    @Test
+    void whateverRacesOrFailsEveryDayCanStillComeIn() {
+        ControllerState unused = cluster.paper.state;
+        for (int seed = 0; seed < 100; seed++) {
+            Random random = new Random(seed);
+            bucket.objects.keySet().removeIf(name -> name.startsWith("imported/"));
+            cluster.paper.state = unused;
+            shardsAreIn = _ -> random.nextInt(3) > 0;
+            int[] rivalsLeft = {4};
+            betweenSteps = () -> {
+                diesBeforeClosing = random.nextBoolean();
+                if (random.nextInt(12) == 0) {
+                    setEpsilon(GENESIS.settings().privacy().epsilon() / (1 + random.nextInt(2)));
+                }
+                if (random.nextInt(4) == 0 && rivalsLeft[0]-- > 0) {
+                    tryToImport(PAST - random.nextInt(3));
+                }
+            };
+            for (int step = 0; step < 3; step++) {
+                tryToImport(PAST - random.nextInt(3));
+            }
+
+            betweenSteps = () -> {};
+            diesBeforeClosing = false;
+            shardsAreIn = _ -> true;
+            setEpsilon(GENESIS.settings().privacy().epsilon());
+            for (int day = PAST - 2; day <= PAST; day++) {
+                tryToImport(day);
+                assertThat(cluster.view().schedule().day(day)).as("seed %d", seed).isPresent();
+            }
+            assertThat(bucket.namesWith("imported/")).hasSize(3);
+        }
+    }
+
+    @Test
+    void aMarkedCountWhoseShardsAreAwayKeepsNoDayOut() {
+        diesBeforeClosing = true;
+        tryToImport(PAST);
+        diesBeforeClosing = false;
+        shardsAreIn = day -> day.number() != PAST;
+
+        importAnew(PAST + 1);
+        assertThat(cluster.day(PAST).plan().secret()).isEqualTo(secretOf(1));
+        assertThat(cluster.day(PAST + 1).plan().secret()).isEqualTo(secretOf(2));
+    }
+
+    private void setEpsilon(double epsilon) {
+        ControllerState state = cluster.paper.state;
+        Settings old = state.policy().settings();
+        Settings changed = new Settings(
+                old.privacy().withEpsilon(epsilon),
+                old.lateness(),
+                old.earliness(),
+                old.retentionDays(),
+                old.cellSize(),
+                old.watch(),
+                old.store());
+        cluster.paper.state = state.with(state.policy().with(changed, Instant.EPOCH));
+    }
+
+    private void tryToImport(int day) {
+        try {
+            importAnew(day);
+        } catch (Refusal refusal) {
+            assertThat(refusal.status()).isIn(409, 503, DayBackups.SHARDS_FIRST);
         }
     }
 
@@ -103,7 +176,7 @@ class ImportMarksTest {
         Publication closing = new Publication(Minutes.lastOf(day), Collections.nCopies(StoringCluster.SHARDS, 0L));
         Day count = new Day(plan, Lateness.DAY, Duration.ZERO, true, closing)
                 .orWith(StoringCluster.SHARDS, Minutes.firstOf(day));
-        new DayImport(cluster::view, this::decide, _ -> true, new ImportMarks(GENESIS, _ -> bucket))
+        new DayImport(this::freshView, this::decide, shardsAreIn, new ImportMarks(GENESIS, _ -> bucket), new CeilingGuard(null))
                 .take("operator", new ClosedDay(count), "0123456789abcdef");
     }
 
@@ -111,7 +184,14 @@ class ImportMarksTest {
         return new DaySecret("%064x".formatted(count));
     }
 
+    private View freshView() {
+        View view = cluster.view();
+        betweenSteps.run();
+        return view;
+    }
+
     private JsonNode decide(Protocol.Restoration order) {
+        betweenSteps.run();
         if (order.shardsAreIn() && diesBeforeClosing) {
             throw new Refusal(503, "The leader has died.");
         }

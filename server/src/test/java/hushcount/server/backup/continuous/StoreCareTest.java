@@ -10,11 +10,14 @@ import hushcount.formats.Minutes;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.admin.DayBackups;
 import hushcount.server.control.PaperCluster;
+import hushcount.server.control.release.CutOffEnds;
 import hushcount.server.control.release.ExpiryGuard;
 import hushcount.server.identity.Genesis;
 import hushcount.server.settings.StoreAddress;
 import hushcount.server.view.Day;
+import hushcount.server.view.Publication;
 import java.io.IOException;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -100,6 +103,25 @@ class StoreCareTest {
         second.backUp();
         assertThat(bucket.namesWith(StoredFile.LOGS)).isEmpty();
         assertThat(bucket.namesWith(StoredFile.ARCHIVES)).hasSize(StoringCluster.SHARDS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aDayWhoseEndWasCutOffStaysOnTheNodesUntilThatIsGivenUp(boolean offloadedByRelease6) throws IOException {
+        first.apply(30, true);
+        first.abandon(DAY);
+        Publication end =
+                new Publication(PaperCluster.FIRST_MINUTE + 1, Collections.nCopies(StoringCluster.SHARDS, 7L));
+        Day cutBack = first.day(DAY).withCutOff(end).withOffloaded(offloadedByRelease6);
+        first.paper.commit(first.paper.state.with(first.view().schedule().with(cutBack)));
+        first.publishThrough(Minutes.firstOf(DAY + 2));
+        first.backUp();
+        assertThat(first.day(DAY).offloaded()).isFalse();
+        assertThat(first.view().schedule().cutOffEnds()).containsExactly(end);
+
+        first.paper.commit(CutOffEnds.giveUp(first.paper.state));
+        first.backUp();
+        assertThat(first.day(DAY).offloaded()).isTrue();
     }
 
     @Test

@@ -298,7 +298,8 @@ class ClosedDayTest {
         assertThat(standing(LAST_OF_DAY)).isEqualTo(Unreadable.UNKNOWN);
         restore(second);
         assertThat(standing(LAST_OF_DAY)).isEqualTo(Unreadable.UNKNOWN);
-        assertThat(standing(Minutes.lastOf(DAY - 1))).isEqualTo(Unreadable.NEVER);
+        assertThat(standing(Minutes.lastOf(DAY - 1)))
+                .isEqualTo(disksWereEmptied ? Unreadable.NEVER : Unreadable.IMPORTABLE);
         assertThat(newestInDoubt()).contains(DAY);
         restore(first);
         assertThat(newestInDoubt()).isEmpty();

@@ -3,7 +3,6 @@ package hushcount.server.control.orders;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import hushcount.env.Environment;
 import hushcount.formats.Json;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Parameters;
@@ -21,14 +20,13 @@ import hushcount.server.identity.NodeAddress;
 import hushcount.server.identity.Role;
 import hushcount.server.identity.Token;
 import hushcount.server.read.PrivacyReport;
-import hushcount.server.read.release.Releases;
 import hushcount.server.settings.Settings;
 import hushcount.server.settings.SettingsToml;
 import hushcount.server.view.Day;
 import hushcount.server.view.Incident;
+import hushcount.server.view.LaggingViews;
 import hushcount.server.view.Progress;
 import hushcount.server.view.Roster;
-import hushcount.server.view.StagedViews;
 import hushcount.server.view.View;
 import java.time.Duration;
 import java.time.Instant;
@@ -52,12 +50,12 @@ class ControllerBackupTest {
     private boolean awaitsStore;
 
     @Test
-    void incidentsComeBack() {
+    void anIncidentThatTheClusterHasForgottenComesBack() {
         Incident incident = new Incident(100, 200, Map.of());
         cluster.order(new AdminRequest.AddIncident(incident));
         ControllerBackup backup = backUp();
-        cluster.order(new AdminRequest.RemoveIncident(incident));
 
+        recreateAtNoonOf(4);
         restore(backup);
         assertThat(cluster.state.schedule().incidents()).containsExactly(incident);
     }
@@ -178,7 +176,8 @@ class ControllerBackupTest {
         recreateFromCopiesAtNoonOf(2);
         abandon();
         runUntilNoonOf(3);
-        assertThat(budget(DAY, DAY + 3)).containsEntry("unrecorded_days", List.of("2026-03-07"));
+        assertThat(budget(DAY, DAY + 3))
+                .containsEntry("unrecorded_days", List.of("2026-03-05", "2026-03-06", "2026-03-07"));
         assertThat(cluster.state.view().latestKnown()).isFalse();
     }
 
@@ -561,6 +560,20 @@ class ControllerBackupTest {
     }
 
     @Test
+    void afterALossTheDaysBeforeTheFirstOnRecordMayHaveBeenImported() {
+        assertThat(budget(DAY - 2, DAY)).containsEntry("days", 1).containsEntry("complete", true);
+        ControllerBackup backup = backUp();
+        recreateFromCopiesAtNoonOf(0);
+        cluster.order(new AdminRequest.Claim(""));
+        restore(backup);
+        abandon();
+        assertThat(budget(DAY - 2, DAY))
+                .containsEntry("complete", false)
+                .containsEntry("unrecorded_days", List.of("2026-03-03", "2026-03-04"));
+        assertThat(budget(DAY - 1, DAY - 1)).containsEntry("complete", false);
+    }
+
+    @Test
     void nothingIsSaidOfWhatFollowsTheLastReleaseWhileTheStoreIsAwaited() {
         awaitsStore = true;
         assertThatThrownBy(() -> budget(null, null)).hasMessageContaining("cannot tell");
@@ -569,17 +582,13 @@ class ControllerBackupTest {
     }
 
     private Map<String, Object> budget(Integer from, Integer to) {
-        StagedViews views = new StagedViews() {
-            {
-                show(cluster.state.view());
-            }
-
+        LaggingViews views = new LaggingViews(cluster.state.view(), cluster.state.view()) {
             @Override
             public boolean hasCheckedStart() {
                 return !awaitsStore;
             }
         };
-        return new PrivacyReport(new Releases(Environment.SYSTEM, views, null)).ofDays(from, to, now);
+        return new PrivacyReport(views.releases()).ofDays(from, to, now);
     }
 
     private void store(String catalogue, Instant restoredFrom) {

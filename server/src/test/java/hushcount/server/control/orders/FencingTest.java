@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import hushcount.env.Clock;
 import hushcount.formats.Json;
 import hushcount.server.admin.AdminRequest;
+import hushcount.server.admin.NodeRelease;
 import hushcount.server.control.PaperCluster;
 import hushcount.server.control.reports.Heartbeat;
 import hushcount.server.control.state.ControllerState;
@@ -23,6 +24,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two copies of a shard report trouble, and their nodes run. */
 class FencingTest {
@@ -138,10 +141,22 @@ class FencingTest {
     }
 
     @Test
-    void nothingIsSentThatRelease5CannotRead() {
+    void aNodeOfRelease5HoldsTheOrderUpAndIsSentNothing() {
         cluster.state = cluster.state.withNext(cluster.state.topology().roster().with(Level.at(5)));
-        assertThat(rule(declareLost).outcome().status()).isEqualTo(200);
+        cluster.releases.put(members.getFirst(), new NodeRelease("5.0.0", 5, 5));
+        cluster.waitOutARestart();
+        Ruling ruling = rule(declareLost);
+        assertThat(ruling.outcome().status()).isEqualTo(409);
+        assertThat(ruling.next()).isSameAs(cluster.state);
         assertThat(fenced).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {5, 6})
+    void theFenceStandsBeforeAnUpgradeIsFinalized(int level) {
+        cluster.state = cluster.state.withNext(cluster.state.topology().roster().with(Level.at(level)));
+        assertThat(rule(declareLost).outcome().status()).isEqualTo(200);
+        assertThat(fenced).containsOnlyKeys(members);
     }
 
     @Test

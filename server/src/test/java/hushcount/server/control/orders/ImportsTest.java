@@ -8,27 +8,36 @@ import hushcount.privacy.Calibration;
 import hushcount.privacy.DayPlan;
 import hushcount.privacy.DaySecret;
 import hushcount.privacy.Parameters;
+import hushcount.privacy.adaptive.Guarantee;
 import hushcount.server.admin.ImportOutlook;
 import hushcount.server.admin.Refusal;
+import hushcount.server.admin.AdminRequest;
+import hushcount.formats.Json;
+import hushcount.server.settings.SettingsToml;
 import hushcount.server.control.PaperCluster;
 import hushcount.server.control.release.Calendar;
+import hushcount.server.read.PrivacyReport;
 import hushcount.server.settings.Lateness;
 import hushcount.server.settings.Settings;
 import hushcount.server.view.Day;
 import hushcount.server.view.Incident;
+import hushcount.server.view.LaggingViews;
 import hushcount.server.view.Level;
 import hushcount.server.view.Publication;
 import hushcount.server.view.StagedImport;
 import hushcount.server.view.View;
+import hushcount.server.view.View.Unreadable;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -45,7 +54,7 @@ class ImportsTest {
     void aStagedDayIsNeitherReadNorChargedAndAClosedOneIsBoth() {
         Day day = counted(FIRST - 3);
         StagedImport staged = stage(day);
-        assertThat(cluster.state.view().standing(Minutes.firstOf(FIRST - 3))).isEqualTo(View.Unreadable.NEVER);
+        assertThat(cluster.state.view().standing(Minutes.firstOf(FIRST - 3))).isEqualTo(Unreadable.IMPORTABLE);
         assertThat(cluster.state.schedule().spent().byDay()).doesNotContainKey(FIRST - 3);
 
         close(staged);
@@ -72,7 +81,7 @@ class ImportsTest {
                     switch (random.nextInt(4)) {
                         case 0 ->
                             cluster.commit(imports()
-                                    .stage(tries.get(random.nextInt(tries.size())))
+                                    .stage(tries.get(random.nextInt(tries.size())), 0)
                                     .next());
                         case 1 -> {
                             if (staged != null) {
@@ -99,6 +108,52 @@ class ImportsTest {
             }
             assertThat(shown).isNotEmpty();
         }
+    }
+
+    /** Days come in and expire in any order, and a reader asks a node that has any of the views so far. */
+    @Test
+    void noReaderTakesADayThatCanStillComeForOneWithoutARelease() {
+        int importsOfAllSeeds = 0;
+        for (int seed = 0; seed < 20; seed++) {
+            SplittableRandom random = new SplittableRandom(seed);
+            Duration lateness = Duration.ofHours(random.nextInt(23, 25));
+            cluster = new PaperCluster(3, 0, Settings.DEFAULT.withLateness(Lateness.of(lateness)));
+            List<View> views = new ArrayList<>(List.of(cluster.state.view()));
+            Set<Integer> imported = new HashSet<>();
+            for (int step = 0; step < 12; step++) {
+                int day = FIRST - random.nextInt(1, 9);
+                int noon = Minutes.firstOf(day) + 720;
+                View old = views.get(random.nextInt(views.size()));
+                View fresh = cluster.state.view();
+                assertThat(new LaggingViews(old, fresh).releases().viewFor(noon).standing(noon)
+                                == Unreadable.IMPORTABLE)
+                        .isEqualTo(fresh.standing(noon) == Unreadable.IMPORTABLE);
+                assertThat(new PrivacyReport(new LaggingViews(old, fresh).releases()).ofDays(FIRST - 8, FIRST, 0))
+                        .containsEntry("complete", true)
+                        .containsEntry(
+                                "epsilon",
+                                Guarantee.ofDays(Collections.nCopies(imported.size() + 1, firstPlan()))
+                                        .epsilon());
+                if (random.nextInt(4) == 0) {
+                    int kept = Math.max(day, fresh.schedule().firstRetainedDay());
+                    cluster.commit(cluster.state.with(
+                            fresh.schedule().retainingFrom(kept).withoutDaysBefore(kept)));
+                } else if (fresh.standing(noon) == Unreadable.IMPORTABLE) {
+                    close(stage(counted(day, firstPlan())));
+                    imported.add(day);
+                    assertThat(views).allMatch(earlier -> earlier.standing(noon) == Unreadable.IMPORTABLE);
+                } else {
+                    assertThatThrownBy(() -> stage(counted(day))).isInstanceOf(Refusal.class);
+                }
+                views.add(cluster.state.view());
+            }
+            importsOfAllSeeds += imported.size();
+        }
+        assertThat(importsOfAllSeeds).isGreaterThan(20);
+    }
+
+    private Parameters firstPlan() {
+        return cluster.state.schedule().day(FIRST).orElseThrow().spending().parameters();
     }
 
     @Test
@@ -148,6 +203,27 @@ class ImportsTest {
         assertThatThrownBy(() -> outlook(FIRST - 2, FIRST - 2)).hasMessageContaining("finalize");
     }
 
+    @Test
+    void aPinnedDayIsNotReplacedAndIsClosedWhateverBecomesOfTheSettings() {
+        StagedImport staged = stage(counted(FIRST - 3));
+        cluster.commit(imports().stage(staged.day(), staged.version()).next());
+        assertThat(cluster.state.view().importableDays().pinned()).contains(staged.day());
+        assertThatThrownBy(() -> stage(counted(FIRST - 4))).hasMessageContaining("Another import");
+
+        cluster.order(new AdminRequest.ApplyConfig(SettingsToml.parse("privacy.epsilon = 1")));
+        close(staged);
+        assertThat(cluster.state.schedule().day(FIRST - 3)).contains(staged.day());
+    }
+
+    @Test
+    void nothingIsPinnedWhile6CouldNotReadThat() {
+        cluster.state = cluster.state.withNext(cluster.state.topology().roster().with(Level.at(6)));
+        StagedImport staged = stage(counted(FIRST - 3));
+        cluster.commit(imports().stage(staged.day(), staged.version()).next());
+        assertThat(Json.MAPPER.writeValueAsString(cluster.state.schedule())).doesNotContain("pinned");
+        close(staged);
+    }
+
     private Day counted(int day) {
         return counted(day, Parameters.DEFAULT);
     }
@@ -171,7 +247,7 @@ class ImportsTest {
     }
 
     private StagedImport stage(Day day) {
-        cluster.commit(imports().stage(day).next());
+        cluster.commit(imports().stage(day, 0).next());
         return Objects.requireNonNull(cluster.state.schedule().importing());
     }
 

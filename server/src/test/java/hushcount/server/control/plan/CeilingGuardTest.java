@@ -33,7 +33,7 @@ class CeilingGuardTest {
     private static final Ceiling CEILING = new Ceiling(null, 1e-9, new Ceiling.Window(EPSILON, DAYS));
     private static final double LARGEST = CEILING.allowance()
             .orElseThrow()
-            .largestEpsilonFor(Parameters.DEFAULT)
+            .largestEpsilonFor(Settings.DEFAULT.possiblePlans())
             .orElseThrow();
 
     private final CeilingGuard guard = new CeilingGuard(CEILING);
@@ -111,7 +111,7 @@ class CeilingGuardTest {
         DayPlan plan = new DayPlan(
                 day, Calibration.of(state.policy().settings().privacy()), new DaySecret("%064x".formatted(day)));
         Optional<ControllerState> next = Calendar.freeze(
-                state, Minutes.startMillis(Minutes.firstOf(day)), _ -> guard.admit(state, () -> Optional.of(plan)));
+                state, Minutes.startMillis(Minutes.firstOf(day)), _ -> guard.admit(state, _ -> Optional.of(plan)));
         next.ifPresent(planned -> state = planned);
         return next.isPresent();
     }
