@@ -43,8 +43,10 @@ H3094 is a cost that stays: one full node beside a dead one stops all events.
 - **Not seen to fail without their fixes:** the tests of L3041, L3046, L3091, A2704, A2707, A2710, A3063, A3110, L3045, L3064, O3065, L3066, O2101, O3114, O2207 and H2403, of the imports' input, and about half of PostgreSQL's. Their scripts, where they have any, showed the bugs before.
 - **Most open bugs that were not reached** have no expected failure yet. The README marks them with †.
 - **Changed tests** that the testers judged looser: the simulation's `Analyst` no longer notices an `incomplete` that vanishes. `CatalogueUpdateTest`'s property has no undated records. `PricesTest` no longer checks that smaller keys cost more, and `PricesIT` has lower bounds, as the prices do. `TablesTest` allows an abandoned day's last rows sooner. They found the others as strict, and `StallGuardTest` was not read.
+- Of the 198 scripts of older bugs, 137 were run, on a commit before the last fixes, and 136 passed. The other 61 were not reached.
 - The older script on a second cluster in the first's folder waits for a release that is now withheld ([N2504](bugs/N2504.md)). Its mended form needs an independent reading.
 - The cluster still admits 5.0.0's level. Only the upgrade from 6.0.0 was run node by node.
+- The testers' scripts are on the branch `scripts-of-finds`, which is not to be merged.
 - No speed was measured. The checks of JSON's `user`, the intake's limit and the store's claim all lie on busy paths.
 
 ## Leads

@@ -43,6 +43,9 @@ I chose 2: with 2.8, only 53 to 171 of the second audience's 860 keys read withi
 | `fans`, seed 3 | 23.7 (77) | 22.3 (75) |
 | `hits`, seed 2 | 41.8 (79) | 40.7 (78) |
 | `light`, seed 2 | 25.4 (79) | 22.6 (73) |
+| `albums`, seed 2 | 17.6 (84) | 15.8 (82) |
+
+Only `albums` was run again on 6.0.0; the other figures of that release are its published ones. There, a total's mean reach grew from 15 to 23%.
 
 **Left.** The *value* of such a key is still low, by a tenth or more for two thirds of the second audience's keys, against a tenth of them without prices. A count of refusals by key would mend that, and narrow the intervals again.
 
