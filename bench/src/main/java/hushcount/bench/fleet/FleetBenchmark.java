@@ -8,7 +8,7 @@ import picocli.CommandLine.Mixin;
 @Command(
         name = "fleet",
         description = "Load from many machines on the real clock. Give all of them the same load options.",
-        subcommands = {FleetProducer.class, FleetObserver.class, FleetReport.class})
+        subcommands = {FleetProducer.class, FleetObserver.class, FleetProbe.class, FleetReport.class})
 public final class FleetBenchmark {
     @Command(name = "settings", description = "Prints the default settings, with the least caps that count all events.")
     void settings(@Mixin FleetLoad load) {

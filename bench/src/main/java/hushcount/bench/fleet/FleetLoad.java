@@ -19,8 +19,8 @@ import picocli.CommandLine.Option;
 final class FleetLoad {
     /** After the schedule's end, a backlog may still be sent for this long. */
     static final Duration CATCH_UP = Duration.ofSeconds(15);
-    /** After the schedule's end, verdicts are awaited for this long. */
-    static final Duration DRAIN = Duration.ofSeconds(45);
+    /** After the schedule's end, verdicts are awaited for this long at most. One that is missing loosens the check of counts. */
+    static final Duration DRAIN = Duration.ofMinutes(10);
 
     @Option(
             names = "--schedule",
@@ -33,6 +33,9 @@ final class FleetLoad {
 
     @Option(names = "--listeners", converter = Amounts.Quantity.class, description = "They share the events evenly.")
     private double listeners = 40e6;
+
+    @Option(names = "--tracks", converter = Amounts.Quantity.class, description = "Fewer leave more memory to listeners.")
+    private double tracks = Shape.EVEN.tracks();
 
     @Option(names = "--late", description = "The share of events that are 1 to 50 minutes old.")
     private double late = 0.1;
@@ -50,7 +53,10 @@ final class FleetLoad {
     }
 
     private Model model(long seed) {
-        return new Model(Shape.EVEN.withListeners(Math.toIntExact(Math.round(listeners))), seed);
+        Shape shape = Shape.EVEN
+                .withListeners(Math.toIntExact(Math.round(listeners)))
+                .withTracks(Math.toIntExact(Math.round(tracks)));
+        return new Model(shape, seed);
     }
 
     Span span(Instant start) {
@@ -58,7 +64,7 @@ final class FleetLoad {
     }
 
     String describe(Instant start) {
-        return "%s from %s, %.0f listeners, %s late, %s hot".formatted(schedule, start, listeners, late, hot);
+        return "%s from %s, %.0f listeners, %.0f tracks, %s late, %s hot".formatted(schedule, start, listeners, tracks, late, hot);
     }
 
     /** The default caps, raised just enough for every event to count. */
