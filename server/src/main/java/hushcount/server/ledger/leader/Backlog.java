@@ -49,6 +49,10 @@ final class Backlog {
         return bytes;
     }
 
+    synchronized int parts() {
+        return parts.size();
+    }
+
     synchronized @Nullable Part oldest() {
         return parts.peekFirst();
     }

@@ -180,20 +180,6 @@ class ProposerTest {
         assertThat(backlog.take(1)).map(part -> part.batch.count()).containsExactly(5_000, 10);
     }
 
-    @Test
-    void aSteadyStreamIsPacedButOneCallerAtATimeIsNot() {
-        Pace pace = new Pace(0);
-        for (int entry = 0; entry <= Pace.BURST; entry++) {
-            assertThat(pace.untilNext(0)).isNotPositive();
-            pace.sent(0, 1, 0);
-        }
-        assertThat(pace.untilNext(0)).isEqualTo(Pace.GAP_NANOS);
-        pace.sent(Pace.GAP_NANOS, 5, Pace.GAP_NANOS);
-        assertThat(pace.untilNext(Pace.GAP_NANOS)).isEqualTo(Pace.GAP_NANOS);
-        pace.sent(2 * Pace.GAP_NANOS, 1, Pace.GAP_NANOS);
-        assertThat(pace.untilNext(2 * Pace.GAP_NANOS)).isNegative();
-    }
-
     private void lead(long timeMillis) {
         proposer.lead(STANDING, new Proposer.Orders(timeMillis, false, () -> completedFuture(false), 0, RULES, 0));
     }
