@@ -33,6 +33,12 @@ final class SystemEnvironment implements Environment {
         }
     }
 
+    /** Asked once, like the heap's limit, since the answer takes reading a container's files. */
+    private static final class Machine {
+        static final long MEMORY_BYTES =
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    }
+
     @Override
     public long nanoTime() {
         return System.nanoTime();
@@ -86,9 +92,7 @@ final class SystemEnvironment implements Environment {
 
     @Override
     public long memoryBytes() {
-        return Long.getLong(
-                MEMORY_PROPERTY,
-                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize());
+        return Long.getLong(MEMORY_PROPERTY, Machine.MEMORY_BYTES);
     }
 
     @Override

@@ -37,6 +37,7 @@ final class Capacity {
     private volatile long mostListenerBytes = Long.MAX_VALUE;
 
     private volatile boolean hasDisk = true;
+    private volatile long diskRoomBytes;
     private volatile long lackedDiskNanos;
 
     /** @param slotBytes the part of the listeners' memory that can be given up at any time */
@@ -47,6 +48,7 @@ final class Capacity {
         shares = new MemoryShares(env.memoryBytes());
         footprint = new Footprint(env);
         this.disk = disk;
+        diskRoomBytes = disk.roomBytes();
         lackedDiskNanos = env.nanoTime() - STEADY_ROOM.toNanos();
     }
 
@@ -67,7 +69,8 @@ final class Capacity {
         largestImageBytes = largest;
         // Only a snapshot shortens a log, and it is written beside the last one.
         disk.alsoReserve(largest + largest / 2 + rowBytes);
-        hasDisk = disk.hasRoom();
+        diskRoomBytes = disk.roomBytes();
+        hasDisk = diskRoomBytes > 0;
         if (!hasDisk) {
             lackedDiskNanos = env.nanoTime();
         }
@@ -97,11 +100,12 @@ final class Capacity {
     }
 
     boolean needsShortLogs() {
-        return disk.roomBytes() < DISK_PER_IMAGE * largestImageBytes;
+        return diskRoomBytes < DISK_PER_IMAGE * largestImageBytes;
     }
 
+    /** As of the last measurement. */
     long diskRoomBytes() {
-        return disk.roomBytes();
+        return diskRoomBytes;
     }
 
     /** All that open slots may take, what they hold included. Only leaders may use the last of it. */
@@ -114,7 +118,7 @@ final class Capacity {
      * a large machine replays fast enough, and it gives the memory back long before the slots need it.
      */
     long heldRowBytes() {
-        long room = Math.min(memoryWith(0).roomBytes() / 2, disk.roomBytes() / DISK_PER_HELD_BYTE);
+        long room = Math.min(memoryWith(0).roomBytes() / 2, diskRoomBytes / DISK_PER_HELD_BYTE);
         return LedgerLimits.isLarge(env) ? Math.clamp(room, 0, env.processors() * HELD_BYTES_A_PROCESSOR) : 0;
     }
 

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 
 /** Says when to refuse new events, so that the disk keeps room for seals, snapshots and repair. */
@@ -19,29 +20,29 @@ public final class DiskGuard {
         T run() throws IOException;
     }
 
-    private final LongSupplier freeBytes;
-    private final LongSupplier reserveBytes;
+    private record Figures(long freeBytes, long reserveBytes) {}
+
+    private final Supplier<Figures> figures;
     private final long totalBytes;
     private final Map<Object, Long> claimedBytes = new HashMap<>();
     private volatile long furtherReserveBytes;
 
     public DiskGuard(LongSupplier freeBytes, long reserveBytes) {
-        this(freeBytes, () -> reserveBytes, Long.MAX_VALUE);
+        this(Long.MAX_VALUE, () -> new Figures(freeBytes.getAsLong(), reserveBytes));
     }
 
-    private DiskGuard(LongSupplier freeBytes, LongSupplier reserveBytes, long totalBytes) {
+    private DiskGuard(long totalBytes, Supplier<Figures> figures) {
         this.totalBytes = totalBytes;
-        this.freeBytes = freeBytes;
-        this.reserveBytes = reserveBytes;
+        this.figures = figures;
     }
 
     /** Guards the disk of an existing directory, reserving an eighth of it or of its quota, or 2 GiB if that is less. */
     public static DiskGuard of(Path directory) throws IOException {
         DiskSpace space = new DiskSpace(directory);
-        return new DiskGuard(
-                space::usableBytes,
-                () -> Math.min(MAX_RESERVE_BYTES, space.now().totalBytes() / RESERVE_DIVISOR),
-                space.now().totalBytes());
+        return new DiskGuard(space.now().totalBytes(), () -> {
+            DiskSpace.Allowance now = space.now();
+            return new Figures(now.usableBytes(), Math.min(MAX_RESERVE_BYTES, now.totalBytes() / RESERVE_DIVISOR));
+        });
     }
 
     /** For a disk that never fills. */
@@ -62,7 +63,8 @@ public final class DiskGuard {
 
     /** What is free beyond the reserve; negative within it. Costs some system calls. */
     public long roomBytes() {
-        return freeBytes() - reserveBytes.getAsLong() - furtherReserveBytes;
+        Figures now = figures.get();
+        return now.freeBytes - now.reserveBytes - furtherReserveBytes;
     }
 
     /** What is free beyond the reserve, and not claimed. */
@@ -87,7 +89,8 @@ public final class DiskGuard {
 
     /** What is free and not claimed, down to the floor: the last of the reserve, which is kept for the logs. */
     public synchronized long unclaimedAboveFloorBytes() {
-        return freeBytes() - reserveBytes.getAsLong() / FLOOR_DIVISOR - allClaimedBytes();
+        Figures now = figures.get();
+        return now.freeBytes - now.reserveBytes / FLOOR_DIVISOR - allClaimedBytes();
     }
 
     /** Like {@link #claim}, for a file that a release may wait for. It may use the reserve down to the floor. */
@@ -131,6 +134,6 @@ public final class DiskGuard {
     }
 
     public long freeBytes() {
-        return freeBytes.getAsLong();
+        return figures.get().freeBytes;
     }
 }

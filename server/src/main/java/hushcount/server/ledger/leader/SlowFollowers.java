@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 
 /**
  * On a shard's leader, names the followers that stay behind, so that the controller replaces them. They slow nobody meanwhile.
@@ -30,6 +29,8 @@ public final class SlowFollowers {
 
     /** A silent follower may be dead, so it slows nobody. */
     private Set<String> answering = Set.of();
+
+    private List<FollowerPace> ofAnswering = List.of();
 
     public SlowFollowers(Clock clock) {
         this.clock = clock;
@@ -62,15 +63,18 @@ public final class SlowFollowers {
                 lagsSince.remove(node);
             }
         });
+        ofAnswering = answering.stream().map(paces::get).toList();
     }
 
     /** Charges for the batch if it may be taken. */
     public synchronized boolean admit(int batchBytes) {
-        boolean admitted = ofAnswering().allMatch(pace -> pace.admits(batchBytes));
-        if (admitted) {
-            ofAnswering().forEach(pace -> pace.charge(batchBytes));
+        for (FollowerPace pace : ofAnswering) {
+            if (!pace.admits(batchBytes)) {
+                return false;
+            }
         }
-        return admitted;
+        ofAnswering.forEach(pace -> pace.charge(batchBytes));
+        return true;
     }
 
     public synchronized List<String> laggards() {
@@ -83,11 +87,7 @@ public final class SlowFollowers {
 
     /** Of the follower that is furthest behind. */
     public synchronized long mostBehindBytes() {
-        return ofAnswering().mapToLong(FollowerPace::behindBytes).max().orElse(0);
-    }
-
-    private Stream<FollowerPace> ofAnswering() {
-        return answering.stream().map(paces::get);
+        return ofAnswering.stream().mapToLong(FollowerPace::behindBytes).max().orElse(0);
     }
 
     private double seconds() {

@@ -64,9 +64,8 @@ public final class Backlog {
                         awaited = answer;
                         run.loader().followUrgency();
                     })
-                    .whenCompleteAsync(
-                            (_, _) -> watch(),
-                            Environment.SYSTEM.after(parts.link().tuning().electionTimeout()));
+                    .whenComplete((_, _) ->
+                            Environment.SYSTEM.schedule(parts.link().tuning().electionTimeout(), this::watch));
         }
     }
 
