@@ -34,7 +34,10 @@ final class FleetLoad {
     @Option(names = "--listeners", converter = Amounts.Quantity.class, description = "They share the events evenly.")
     private double listeners = 40e6;
 
-    @Option(names = "--tracks", converter = Amounts.Quantity.class, description = "Fewer leave more memory to listeners.")
+    @Option(
+            names = "--tracks",
+            converter = Amounts.Quantity.class,
+            description = "Fewer leave more memory to listeners.")
     private double tracks = Shape.EVEN.tracks();
 
     @Option(names = "--late", description = "The share of events that are 1 to 50 minutes old.")
@@ -64,7 +67,8 @@ final class FleetLoad {
     }
 
     String describe(Instant start) {
-        return "%s from %s, %.0f listeners, %.0f tracks, %s late, %s hot".formatted(schedule, start, listeners, tracks, late, hot);
+        return "%s from %s, %.0f listeners, %.0f tracks, %s late, %s hot"
+                .formatted(schedule, start, listeners, tracks, late, hot);
     }
 
     /** The default caps, raised just enough for every event to count. */

@@ -1,7 +1,7 @@
 package hushcount.bench.fleet;
 
-import hushcount.cli.api.Deadline;
 import hushcount.cli.api.Connection;
+import hushcount.cli.api.Deadline;
 import hushcount.cli.generate.Amounts;
 import hushcount.client.HushcountClient;
 import hushcount.generator.Event;
@@ -24,7 +24,9 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Its trickle builds no queue in its client, so its waits are the cluster's alone. It shares no listener or key with a load. */
-@Command(name = "probe", description = "Sends a small batch four times a second. Prints when each was due, and its wait in ms.")
+@Command(
+        name = "probe",
+        description = "Sends a small batch four times a second. Prints when each was due, and its wait in ms.")
 final class FleetProbe implements Callable<Integer> {
     private static final Duration GAP = Duration.ofMillis(250);
     private static final int LISTENERS = 1_000_000;
@@ -45,7 +47,10 @@ final class FleetProbe implements Callable<Integer> {
         try (HushcountClient client = Clients.connect(connection, Share.ALL)) {
             Instant start = Instant.now();
             Pace pace = Pace.steady(events * 1e3 / GAP.toMillis(), length);
-            send(new Traffic(model, pace, BulkLoad.ON_TIME, start.toEpochMilli()), start, new ClientSender(client, model));
+            send(
+                    new Traffic(model, pace, BulkLoad.ON_TIME, start.toEpochMilli()),
+                    start,
+                    new ClientSender(client, model));
         }
         return 0;
     }
