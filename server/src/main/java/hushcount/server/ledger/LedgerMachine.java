@@ -67,6 +67,9 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
         /** See {@link LoadOrder}. */
         boolean loadsLater(int shard);
 
+        /** See {@link LedgerService#isBusyWithLeads}. */
+        boolean isBusyWithLeads();
+
         void chunkAdded();
 
         /** The standing shows a new seal, whose sum a release waits for. */
@@ -260,11 +263,11 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
         areSlotsAwaited = awaited;
     }
 
-    /** See {@link ShardFiles#setRoomToGrow}. */
-    void setRoomToGrow(double room) {
+    /** See {@link ShardFiles#sizeTails}. */
+    void sizeTails(double roomToGrow, double quickTailShare) {
         Loaded state = loaded;
         if (state != null) {
-            state.files.setRoomToGrow(room);
+            state.files.sizeTails(roomToGrow, quickTailShare);
         }
     }
 
@@ -313,11 +316,12 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
             int kept = firstDayToSpare();
             boolean erases = state.files.days().stream().anyMatch(day -> day < kept);
             state.files.eraseBefore(kept);
+            UpkeepTurn.Step due = surroundings.isBusyWithLeads() ? state.files::workWithoutCheckpoints : state.files::work;
             if (erases) {
                 surroundings.listenersDropped(shard);
             } else if (failedAudit != null) {
                 return false;
-            } else if (kept < firstKeptDay.get() || !setting.threads.upkeepTurn.take(state.files::work)) {
+            } else if (kept < firstKeptDay.get() || !setting.threads.upkeepTurn.take(due)) {
                 Standing now = standing;
                 return now != null && state.rounds.step(now.openMinute(), firstKeptDay.get());
             }
@@ -432,6 +436,11 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
     }
 
     @Override
+    public boolean checksAsItReads(Path file) {
+        return isStateFile(file) || Outbox.isSegment(file);
+    }
+
+    @Override
     public Remainder snapshot(Path snapshot) throws IOException {
         lock.lock();
         try {
@@ -470,6 +479,11 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
     @Override
     public boolean loadsLater() {
         return surroundings.loadsLater(shard);
+    }
+
+    @Override
+    public boolean checksLater() {
+        return surroundings.isBusyWithLeads();
     }
 
     @Override

@@ -8,7 +8,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Has a node that starts load the shards which it should lead, and open their slots, before it loads those that it only follows. After a
+ * Has a node that starts load the shards which it should lead, and open their slots, before it loads those that it only follows or
+ * does other work that no verdict needs. After a
  * power cut every node does so, and each shard's first loaded copy is then its preferred leader's. Otherwise the shortest log would
  * decide, and one node could be left to open most of the listeners. A follower logs and votes without being loaded. Thread-safe.
  */
@@ -26,43 +27,44 @@ final class LoadOrder {
 
     private final Clock clock;
     private final Supplier<List<Lead>> leads;
-    private @Nullable Long beganNanos;
+    private volatile @Nullable Long beganNanos;
     private Duration ageAtLastWork = Duration.ZERO;
+    private volatile boolean isDone;
 
     LoadOrder(Clock clock, Supplier<List<Lead>> leads) {
         this.clock = clock;
         this.leads = leads;
     }
 
-    synchronized boolean followersWait() {
-        return age().compareTo(LONGEST_WAIT) < 0 && age().minus(ageAtLastWork).compareTo(FOR_HAND_OVER) < 0;
+    /** Only a review ends the wait early, since a busy node may take seconds to come to the next one. */
+    boolean othersWait() {
+        return !isDone && age().compareTo(LONGEST_WAIT) < 0;
     }
 
-    /** To be repeated once the node has opened its replicas. */
+    /** To be repeated by one thread, from the node's first view on. */
     void review() {
-        if (age().compareTo(LONGEST_WAIT) < 0 && leads.get().stream().anyMatch(this::hasWork)) {
-            noteWork();
+        if (beganNanos == null) {
+            beganNanos = clock.nanoTime();
         }
-    }
-
-    private synchronized void noteWork() {
-        ageAtLastWork = age();
+        if (age().compareTo(LONGEST_WAIT) < 0) {
+            if (leads.get().stream().anyMatch(this::hasWork)) {
+                ageAtLastWork = age();
+            }
+            isDone = age().minus(ageAtLastWork).compareTo(FOR_HAND_OVER) >= 0;
+        }
     }
 
     private boolean hasWork(Lead lead) {
         return switch (lead.role) {
-            case STOPPED, GATED -> age().compareTo(FOR_GATHERING) < 0;
+            case STOPPED, GATED -> lead.isOpeningSlots || age().compareTo(FOR_GATHERING) < 0;
             case LOADING -> true;
-            case FOLLOWER -> false;
-            case LEADER -> lead.isOpeningSlots;
+            case FOLLOWER, LEADER -> lead.isOpeningSlots;
         };
     }
 
-    /** From the first question, since a node may wait long for its first view. */
-    private synchronized Duration age() {
-        if (beganNanos == null) {
-            beganNanos = clock.nanoTime();
-        }
-        return Duration.ofNanos(clock.nanoTime() - beganNanos);
+    /** From the first review, since a node may wait long for its first view. */
+    private Duration age() {
+        Long began = beganNanos;
+        return began == null ? Duration.ZERO : Duration.ofNanos(clock.nanoTime() - began);
     }
 }

@@ -1,17 +1,15 @@
 package hushcount.server.ledger;
 
+import hushcount.server.raft.ReplicaStatus.Role;
 import hushcount.server.view.RowAllowance;
 
 /** Holds one copy to its part of the {@link RowAllowance}. The rows that it had before the limit began were made while there was room. */
 final class UncountedRows {
     private volatile long earlierBytes = Long.MAX_VALUE;
 
-    /**
-     * For one thread.
-     *
-     * @param isLoaded false while its outbox is still being filled from its files
-     */
-    void measure(RowAllowance allowance, long outboxBytes, boolean isLoaded) {
+    /** For one thread. A shard may have a leader long before this copy has its rows back, which must not pass for new ones. */
+    void measure(RowAllowance allowance, Role role, boolean knowsLeader, long outboxBytes) {
+        boolean isLoaded = knowsLeader && (role == Role.FOLLOWER || role == Role.LEADER);
         earlierBytes = allowance.equals(RowAllowance.UNLIMITED) || !isLoaded
                 ? Long.MAX_VALUE
                 : Math.min(earlierBytes, outboxBytes);

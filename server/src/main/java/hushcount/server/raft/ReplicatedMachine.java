@@ -21,7 +21,7 @@ public interface ReplicatedMachine {
     Remainder snapshot(Path directory) throws IOException;
 
     /**
-     * Replaces all state with a snapshot's, which is verified but for its {@linkplain #isStateFile state files}. The directory is deleted when a newer snapshot exists, so read or
+     * Replaces all state with a snapshot's, which is verified but for the files that it {@linkplain #checksAsItReads checks itself}. The directory is deleted when a newer snapshot exists, so read or
      * hard-link what is needed, and change nothing. It also holds files of the host's, whose names start with a dot.
      */
     void restore(Path directory) throws IOException;
@@ -49,12 +49,16 @@ public interface ReplicatedMachine {
     }
 
     /**
-     * Whether a snapshot's file is one of those. Its name must never be given to other content, on any node, and the machine must
-     * check each part as it reads it. A restore then need not wait until it is read through, and a copy need not fetch it twice.
-     * May overlap other calls.
+     * Whether a snapshot's file is one of those. Its name must never be given to other content, on any node, so that a copy need
+     * not fetch it twice. May overlap other calls.
      */
     default boolean isStateFile(Path file) {
         return false;
+    }
+
+    /** Whether the machine checks each part of a snapshot's file as it reads it. A restore then need not wait until it is read through. */
+    default boolean checksAsItReads(Path file) {
+        return isStateFile(file);
     }
 
     /** Comes when {@link Replica#isLeader} may just have become true. Unlike the others, on any thread; must not block. */
@@ -67,6 +71,11 @@ public interface ReplicatedMachine {
 
     /** Whether the load of a large snapshot should leave the processor to the node's other groups for now. It must not stay true for long. */
     default boolean loadsLater() {
+        return false;
+    }
+
+    /** The same for reading its files through, which would take the disk from them too. Asked on any thread. */
+    default boolean checksLater() {
         return false;
     }
 

@@ -16,7 +16,8 @@ import java.util.concurrent.ArrayBlockingQueue;
 public final class DirectInput implements AutoCloseable {
     public static final int BLOCK_BYTES = DirectOutput.BLOCK_BYTES;
 
-    private static final Queue<HugePages> SPARE_BUFFERS = new ArrayBlockingQueue<>(2);
+    /** One for each thread that opens slots on a small node, and one for the upkeep. */
+    private static final Queue<HugePages> SPARE_BUFFERS = new ArrayBlockingQueue<>(5);
 
     /** Many small reads run at once, and the system would clear a huge page for each that finds no spare buffer. */
     private static final Queue<HugePages> SPARE_SMALL_BUFFERS = new ArrayBlockingQueue<>(8);

@@ -70,6 +70,9 @@ class AuditBeforeErasureTest {
                 case "allowanceAhead" -> {
                     return Long.MAX_VALUE;
                 }
+                case "isBusyWithLeads" -> {
+                    return false;
+                }
                 default -> {}
             }
             return null;

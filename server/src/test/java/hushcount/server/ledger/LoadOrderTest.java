@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 class LoadOrderTest {
     private static final Lead GATED = new Lead(Role.GATED, false);
     private static final Lead LOADING = new Lead(Role.LOADING, false);
-    private static final Lead FOLLOWING = new Lead(Role.FOLLOWER, true);
+    private static final Lead FOLLOWING = new Lead(Role.FOLLOWER, false);
     private static final Lead OPENING = new Lead(Role.LEADER, true);
     private static final Lead OPEN = new Lead(Role.LEADER, false);
 
@@ -20,38 +20,53 @@ class LoadOrderTest {
     private final LoadOrder order = new LoadOrder(clock, () -> leads);
 
     @Test
-    void followersWaitUntilEveryLeadHasOpenedItsSlotsHoweverLateTheFirstViewComes() {
+    void othersWaitUntilEveryLeadHasOpenedItsSlotsHoweverLateTheFirstViewComes() {
         clock.advanceMillis(600_000);
-        assertThat(order.followersWait()).isTrue();
-        assertThat(followersWaitAfter(3, GATED, GATED)).isTrue();
-        assertThat(followersWaitAfter(5, LOADING, GATED)).isTrue();
-        assertThat(followersWaitAfter(1, FOLLOWING, FOLLOWING)).isTrue();
-        assertThat(followersWaitAfter(10, OPEN, OPENING)).isTrue();
-        assertThat(followersWaitAfter(2, OPEN, OPEN)).isFalse();
+        assertThat(order.othersWait()).isTrue();
+        assertThat(othersWaitAfter(3, GATED, GATED)).isTrue();
+        assertThat(othersWaitAfter(5, LOADING, GATED)).isTrue();
+        assertThat(othersWaitAfter(1, FOLLOWING, FOLLOWING)).isTrue();
+        assertThat(othersWaitAfter(10, OPEN, OPENING)).isTrue();
+        assertThat(othersWaitAfter(2, OPEN, OPEN)).isFalse();
+    }
+
+    @Test
+    void slotsThatOpenBeforeTheLeadHasComeGoFirstToo() {
+        assertThat(othersWaitAfter(6, new Lead(Role.GATED, true))).isTrue();
+        assertThat(othersWaitAfter(6, new Lead(Role.FOLLOWER, true))).isTrue();
+    }
+
+    @Test
+    void aLateReviewDoesNotEndTheWait() {
+        assertThat(othersWaitAfter(1, LOADING)).isTrue();
+        clock.advanceMillis(5_000);
+        assertThat(order.othersWait()).isTrue();
+        clock.advanceMillis(30_000);
+        assertThat(order.othersWait()).isFalse();
     }
 
     @Test
     void aShardThatLacksItsOtherNodesHoldsUpNoOther() {
-        assertThat(followersWaitAfter(6, GATED)).isFalse();
+        assertThat(othersWaitAfter(6, GATED)).isFalse();
     }
 
     @Test
     void aShardThatAnotherNodeServesHoldsUpNoOther() {
-        assertThat(followersWaitAfter(2, FOLLOWING)).isFalse();
+        assertThat(othersWaitAfter(2, FOLLOWING)).isFalse();
     }
 
     @Test
     void aLoadThatNeverEndsHoldsUpTheOthersOnlyForAWhile() {
-        assertThat(followersWaitAfter(29, LOADING)).isTrue();
-        assertThat(followersWaitAfter(2, LOADING)).isFalse();
+        assertThat(othersWaitAfter(29, LOADING)).isTrue();
+        assertThat(othersWaitAfter(2, LOADING)).isFalse();
     }
 
-    private boolean followersWaitAfter(int seconds, Lead... present) {
+    private boolean othersWaitAfter(int seconds, Lead... present) {
         leads = List.of(present);
         for (int review = 0; review < 2 * seconds; review++) {
             clock.advanceMillis(500);
             order.review();
         }
-        return order.followersWait();
+        return order.othersWait();
     }
 }

@@ -33,6 +33,7 @@ final class LoneMachine implements VerdictContract.Shard {
     final AtomicInteger highestPriority = new AtomicInteger();
 
     volatile boolean hasTooMuchUnwritten;
+    volatile boolean isBusyWithLeads;
 
     private final JudgingThreads threads = new JudgingThreads(Environment.SYSTEM);
     private final Proposer.Log log;
@@ -43,6 +44,9 @@ final class LoneMachine implements VerdictContract.Shard {
         var surroundings = stub(LedgerMachine.Surroundings.class, (_, method, _) -> {
             if (method.getName().equals("allowanceAhead")) {
                 return Long.MAX_VALUE;
+            }
+            if (method.getName().equals("isBusyWithLeads")) {
+                return isBusyWithLeads;
             }
             return method.getReturnType() == boolean.class ? hasTooMuchUnwritten : null;
         });

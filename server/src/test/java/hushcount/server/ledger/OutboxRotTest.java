@@ -2,6 +2,7 @@ package hushcount.server.ledger;
 
 import static hushcount.server.ledger.Fixtures.DAY;
 import static hushcount.server.ledger.Fixtures.NOON;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hushcount.formats.Minutes;
@@ -43,6 +44,9 @@ class OutboxRotTest {
                     .filter(file -> file.toString().endsWith(".chunks"))
                     .findFirst()
                     .orElseThrow();
+            assertThat(machine.checksAsItReads(chunks))
+                    .as("whether a start may serve before it has read the file")
+                    .isTrue();
             byte[] rotten = Files.readAllBytes(chunks);
             rotten[rotten.length - 1] ^= 1;
             Files.write(chunks, rotten);

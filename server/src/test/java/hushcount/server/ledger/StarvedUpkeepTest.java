@@ -9,6 +9,7 @@ import hushcount.formats.Minutes;
 import hushcount.privacy.Caps;
 import hushcount.server.ledger.Fixtures.Event;
 import hushcount.server.ledger.state.Entry;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -46,6 +47,23 @@ class StarvedUpkeepTest {
             assertThat(shard.highestPriority.get())
                     .as("the rank in which it kept the other shards from their upkeep")
                     .isEqualTo(Urgency.VERDICT.priority());
+        }
+    }
+
+    @Test
+    void checkpointsWaitWhileTheNodeOpensItsLeadsButRunsDoNot() throws IOException {
+        try (var shard = new LoneMachine(directory, Fixtures.origin(NOON, 0), _ -> {})) {
+            shard.isBusyWithLeads = true;
+            for (int entry = 0; entry < 30; entry++) {
+                send(shard);
+            }
+            while (shard.machine.tendFiles()) {}
+            assertThat(shard.machine.unwrittenBytes()).isZero();
+            assertThat(shard.machine.backlog(0).overdueBytes()).isPositive();
+
+            shard.isBusyWithLeads = false;
+            while (shard.machine.tendFiles()) {}
+            assertThat(shard.machine.backlog(0).overdueBytes()).isZero();
         }
     }
 

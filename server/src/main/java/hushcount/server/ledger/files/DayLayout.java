@@ -22,7 +22,7 @@ record DayLayout(Calibration calibration, long firstRun, List<Run> runs, List<Sl
     // open.
     private static final double TAIL_SHARE_UNDER_SMALL_CAPS = 1.5;
     private static final double LONGEST_TAIL_SHARE = 0.8;
-    private static final double TAIL_SHARE_AT_MIDNIGHT = 0.12;
+    private static final double SHORTEST_TAIL_SHARE = 0.12;
 
     /** Lists are about 0.4 of an image, and tails may take most of what they will grow by. The filter has its room in advance. */
     private static final double LISTS_SHARE = 0.3;
@@ -89,7 +89,7 @@ record DayLayout(Calibration calibration, long firstRun, List<Run> runs, List<Sl
         if (runs.size() > limits.mostRuns()) {
             return slots.stream().min(Comparator.comparingLong(SlotFiles::firstRun));
         }
-        return overdueBytes(limits) > 0
+        return tailBytesBeyond(wantedTailShare(limits), limits) > 0
                 ? slots.stream().max(Comparator.comparingDouble(slot -> slot.tailBytes() / (slot.imageBytes() + 1.0)))
                 : Optional.empty();
     }
@@ -99,14 +99,21 @@ record DayLayout(Calibration calibration, long firstRun, List<Run> runs, List<Sl
         return (long) limits.runBytes() * Math.clamp(slots.size() / SLOTS_A_SMALLEST_RUN, 1, LARGEST_RUN_FACTOR);
     }
 
-    /** By how much the tails are longer than they may be. */
+    /** By how much the tails are longer than they may be. Tails that only slow a start hold up no events, and so do not count. */
     long overdueBytes(Limits limits) {
+        return tailBytesBeyond(tailShare(limits.tailFactor(), limits.roomToGrow()), limits);
+    }
+
+    private long tailBytesBeyond(double share, Limits limits) {
         long imageBytes = slots.stream().mapToLong(SlotFiles::imageBytes).sum();
-        return Math.max(
-                0,
-                tailBytes()
-                        - Math.max(limits.leastTailBytes(), (long)
-                                (imageBytes * tailShare(limits.tailFactor(), limits.roomToGrow()))));
+        return Math.max(0, tailBytes() - Math.max(limits.leastTailBytes(), (long) (imageBytes * share)));
+    }
+
+    /** What checkpoints keep the tails at while they have the time. */
+    private double wantedTailShare(Limits limits) {
+        return Math.min(
+                tailShare(limits.tailFactor(), limits.roomToGrow()),
+                Math.max(SHORTEST_TAIL_SHARE, limits.quickTailShare()));
     }
 
     /** False once a heavy day is about a third over; see {@link #tailShare}. */
@@ -128,14 +135,14 @@ record DayLayout(Calibration calibration, long firstRun, List<Run> runs, List<Sl
                 .orElseThrow();
         return Math.min(
                 factor * LONGEST_TAIL_SHARE,
-                TAIL_SHARE_AT_MIDNIGHT + Math.min(newest.stillToCome(), roomToGrow) * LISTS_SHARE);
+                SHORTEST_TAIL_SHARE + Math.min(newest.stillToCome(), roomToGrow) * LISTS_SHARE);
     }
 
     /** About the most effects that a part of the range gets before its next checkpoint. */
     long longestTail(HashRange part, long imageBytes, Limits limits) {
         long leastBytes = Ranges.share(limits.leastTailBytes() + runBytes(limits), part, range());
         // The slot whose turn has come has waited twice as long as the average one.
-        return Math.max(leastBytes, (long) (2 * imageBytes * tailShare(limits.tailFactor(), limits.roomToGrow())))
+        return Math.max(leastBytes, (long) (2 * imageBytes * wantedTailShare(limits)))
                 / usualEffectBytes();
     }
 

@@ -9,9 +9,16 @@ package hushcount.server.ledger.files;
  * @param mostRuns how many runs a slot's image may lack, since opening the slot takes a read for each
  * @param tailFactor how many times the usual length the tails may have while memory is to spare
  * @param roomToGrow the memory that the node has left for its listeners, as a multiple of what they take now
+ * @param quickTailShare the tails' bytes over the images' up to which the node opens all that it leads in good time
  */
 public record Limits(
-        int runBytes, long leastTailBytes, long slotBytes, int mostRuns, int tailFactor, double roomToGrow) {
+        int runBytes,
+        long leastTailBytes,
+        long slotBytes,
+        int mostRuns,
+        int tailFactor,
+        double roomToGrow,
+        double quickTailShare) {
     public static final Limits DEFAULT = new Limits(4 << 20, 16 << 20, 24 << 20, 256);
 
     public Limits(int runBytes, long leastTailBytes, long slotBytes, int mostRuns) {
@@ -19,7 +26,7 @@ public record Limits(
     }
 
     public Limits(int runBytes, long leastTailBytes, long slotBytes, int mostRuns, int tailFactor) {
-        this(runBytes, leastTailBytes, slotBytes, mostRuns, tailFactor, Double.POSITIVE_INFINITY);
+        this(runBytes, leastTailBytes, slotBytes, mostRuns, tailFactor, Double.POSITIVE_INFINITY, Double.POSITIVE_INFINITY);
     }
 
     public Limits {
@@ -29,6 +36,10 @@ public record Limits(
     }
 
     Limits withRoomToGrow(double room) {
-        return new Limits(runBytes, leastTailBytes, slotBytes, mostRuns, tailFactor, room);
+        return new Limits(runBytes, leastTailBytes, slotBytes, mostRuns, tailFactor, room, quickTailShare);
+    }
+
+    Limits withQuickTailShare(double share) {
+        return new Limits(runBytes, leastTailBytes, slotBytes, mostRuns, tailFactor, roomToGrow, share);
     }
 }

@@ -138,6 +138,14 @@ public final class ShardFiles implements AutoCloseable {
      * hushcount.server.ledger.slot.AuditException} if the effects take a listener over the caps.
      */
     public boolean work() throws IOException {
+        return work(true);
+    }
+
+    public boolean workWithoutCheckpoints() throws IOException {
+        return work(false);
+    }
+
+    private boolean work(boolean makesCheckpoints) throws IOException {
         upkeep.lock();
         try {
             List<StoredDay> present = presentDays();
@@ -147,7 +155,7 @@ public final class ShardFiles implements AutoCloseable {
                 }
             }
             for (StoredDay day : present) {
-                if (makeDueCheckpoint(day)) {
+                if (makesCheckpoints && makeDueCheckpoint(day)) {
                     return true;
                 }
             }
@@ -238,9 +246,9 @@ public final class ShardFiles implements AutoCloseable {
         }
     }
 
-    /** See {@link Limits#roomToGrow}. */
-    public void setRoomToGrow(double room) {
-        limits = limits.withRoomToGrow(room);
+    /** See {@link Limits#roomToGrow} and {@link Limits#quickTailShare}. */
+    public void sizeTails(double roomToGrow, double quickTailShare) {
+        limits = limits.withRoomToGrow(roomToGrow).withQuickTailShare(quickTailShare);
     }
 
     Limits limits() {

@@ -82,8 +82,7 @@ final class FileWatch {
     private void lookIfDue() {
         long now = System.nanoTime();
         long gapNanos = parts.link().tuning().patience().toNanos();
-        // The first look waits too, which leaves the disk to the machine while it opens what it needs.
-        if (now - lookedNanos < gapNanos && !isDoubted) {
+        if ((now - lookedNanos < gapNanos || run.driver().checksLater()) && !isDoubted) {
             return;
         }
         long bytes = parts.snapshotter().describe().bytes() + run.log().weightBetween(-1, Long.MAX_VALUE);

@@ -15,7 +15,7 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /**
- * Knows whether one replica's {@linkplain ReplicatedMachine#isStateFile state files} have been read through since its start.
+ * Knows whether one replica's {@linkplain ReplicatedMachine#checksAsItReads state files} have been read through since its start.
  * They can be many gigabytes, so the replica serves first. That is safe, since the machine checks each block that it uses. But
  * the copy must not count as one that the group can fall back on until all of it is known to be sound.
  */
@@ -109,12 +109,12 @@ public final class StateFileCheck {
         Manifest.verifySizes(snapshot);
         List<Manifest.Entry> entries = Manifest.entriesOf(snapshot);
         List<Manifest.Entry> stateFiles = entries.stream()
-                .filter(entry -> machine.isStateFile(entry.file()))
+                .filter(entry -> machine.checksAsItReads(entry.file()))
                 .toList();
         boolean defers = !isDamageSuspected
                 && stateFiles.stream().mapToLong(Manifest.Entry::size).sum() > MOST_BYTES_AT_ONCE;
         for (Manifest.Entry entry : entries) {
-            if (!isKnownSound && !(defers && machine.isStateFile(entry.file()))) {
+            if (!isKnownSound && !(defers && machine.checksAsItReads(entry.file()))) {
                 entry.verify();
             }
         }

@@ -113,7 +113,9 @@ public final class Loader {
 
     private void replay() throws IOException, InterruptedException {
         while (goesOn()) {
-            if (!driver.replayNext()) {
+            if (isLarge() && driver.loadsLater()) {
+                Thread.sleep(heartbeat());
+            } else if (!driver.replayNext()) {
                 if (isNearEnd() && driver.beginDeciding()) {
                     return;
                 }
@@ -125,7 +127,7 @@ public final class Loader {
     /** With one at a time for each processor, a snapshot is still in the page cache when it has been checked. */
     private void restoreInTurn() throws IOException, InterruptedException {
         Semaphore turns = parts.restoreTurns();
-        int needed = parts.snapshotter().describe().bytes() > LARGE_SNAPSHOT_BYTES ? 1 : 0;
+        int needed = isLarge() ? 1 : 0;
         while (goesOn()) {
             if (needed > 0 && driver.loadsLater()) {
                 Thread.sleep(heartbeat());
@@ -152,6 +154,10 @@ public final class Loader {
     /** A leader that decides cannot hand over before it has applied its whole log, so little of that may be left. */
     private boolean isNearEnd() {
         return parts.gate().isOpen() && log.getNextIndex() - 1 - driver.loadedIndex() <= RatisRun.HANDOVER_LAG_ENTRIES;
+    }
+
+    private boolean isLarge() {
+        return parts.snapshotter().describe().bytes() > LARGE_SNAPSHOT_BYTES;
     }
 
     private boolean goesOn() {

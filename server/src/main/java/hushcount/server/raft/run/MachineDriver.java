@@ -121,6 +121,11 @@ public final class MachineDriver extends BaseStateMachine {
         return machine.loadsLater();
     }
 
+    /** See {@link ReplicatedMachine#checksLater}. */
+    public boolean checksLater() {
+        return machine.checksLater();
+    }
+
     /** Whether the machine refused the last attempt to load it. */
     boolean isPutOff() {
         return putOff;

@@ -128,6 +128,11 @@ public final class Outbox implements AutoCloseable {
                 .start());
     }
 
+    /** Whether a snapshot's file holds chunks, whose headers and slices are checked as they are read. */
+    public static boolean isSegment(Path file) {
+        return file.toString().endsWith(ChunkSegment.SUFFIX);
+    }
+
     /** Drops everything, and goes on from a cursor. The chunks before it are those of the sealed snapshot, if one is given. */
     public synchronized void restart(Cursor at, @Nullable Path snapshot) throws IOException {
         close();
@@ -136,7 +141,7 @@ public final class Outbox implements AutoCloseable {
         MinuteSums sums = new MinuteSums();
         try {
             for (Manifest.Entry found : snapshot == null ? List.<Manifest.Entry>of() : Manifest.entriesOf(snapshot)) {
-                if (found.file().toString().endsWith(ChunkSegment.SUFFIX)) {
+                if (isSegment(found.file())) {
                     ChunkSegment segment = ChunkSegment.open(directory, found, sums);
                     segments.put(segment.firstSeq(), segment);
                 }

@@ -25,6 +25,23 @@ class DayLayoutTest {
                 .isEqualTo(withTailOfHalfItsImageAt(1439).overdueBytes(Limits.DEFAULT));
     }
 
+    @Test
+    void tailsThatWouldSlowAStartGetACheckpointButHoldUpNoEvents() {
+        DayLayout morning = withTailOfHalfItsImageAt(180);
+        Limits ofALargeLead = Limits.DEFAULT.withQuickTailShare(0.25);
+        assertThat(morning.dueForCheckpoint(Limits.DEFAULT)).isEmpty();
+
+        assertThat(morning.dueForCheckpoint(ofALargeLead)).isPresent();
+        assertThat(morning.overdueBytes(ofALargeLead)).isZero();
+    }
+
+    @Test
+    void howeverMuchANodeLeadsItsTailsAreNoShorterThanAtMidnight() {
+        assertThat(withTailOfHalfItsImageAt(180)
+                        .longestTail(HashRange.ALL, IMAGE_BYTES, Limits.DEFAULT.withQuickTailShare(0.01)))
+                .isEqualTo(withTailOfHalfItsImageAt(1439).longestTail(HashRange.ALL, IMAGE_BYTES, Limits.DEFAULT));
+    }
+
     private static DayLayout withTailOfHalfItsImageAt(int minute) {
         var image = new SlotFiles.Image(
                 new StoredFile(StoredFile.Kind.IMAGE, 1, IMAGE_BYTES, 0, 0),

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,10 @@ public final class NumberList implements ReplicatedMachine, ErasableEntries {
     final AtomicBoolean failNextApply = new AtomicBoolean();
     volatile boolean putsOffLoad;
     volatile boolean loadsLater;
+    volatile boolean checksLater;
+    /** How often it has asked for a load or a check to be put off. */
+    final AtomicInteger waits = new AtomicInteger();
+
     volatile boolean failsReads;
     volatile long sparedByWaiting;
 
@@ -119,7 +124,17 @@ public final class NumberList implements ReplicatedMachine, ErasableEntries {
 
     @Override
     public boolean loadsLater() {
-        return loadsLater;
+        return counted(loadsLater);
+    }
+
+    @Override
+    public boolean checksLater() {
+        return counted(checksLater);
+    }
+
+    private boolean counted(boolean later) {
+        waits.addAndGet(later ? 1 : 0);
+        return later;
     }
 
     @Override

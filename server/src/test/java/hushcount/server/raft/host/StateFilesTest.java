@@ -91,6 +91,38 @@ class StateFilesTest {
         group.assertNothingLost();
     }
 
+    @Test
+    void aLoadThatHasBegunGivesWayToo() {
+        group.stop("c");
+        group.write(3, TestGroup.SMALL);
+        NumberList machine = machine("c");
+        var mayRestore = new CompletableFuture<Void>();
+        machine.mayRestore = mayRestore;
+        group.start("c", machine);
+        group.await("the restore", () -> machine.restoring != null);
+
+        machine.loadsLater = true;
+        mayRestore.complete(null);
+        group.await("a few waits", () -> machine.waits.get() > 3);
+        assertThat(group.status("c").appliedIndex()).isNegative();
+
+        machine.loadsLater = false;
+        group.assertNothingLost();
+    }
+
+    @Test
+    void theFilesAreNotReadThroughWhileTheNodeNeedsItsDisk() throws IOException {
+        crash("c");
+        NumberList machine = machine("c");
+        machine.checksLater = true;
+        group.start("c", machine);
+        group.await("a few waits", () -> machine.waits.get() > 3);
+        assertThat(group.node("c").replica().hasCheckedFiles()).isFalse();
+
+        machine.checksLater = false;
+        group.await("the check", () -> group.node("c").replica().hasCheckedFiles());
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aDamagedCopyIsRefilledBeforeItCountsAsChecked(boolean orderly) throws IOException {
