@@ -36,6 +36,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
@@ -129,6 +130,8 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
     /** Guards the committed state, and keeps the commits that the judge is given in their order. */
     private final Lock lock = new ReentrantLock();
 
+    private final AtomicLong bytesSinceSnapshot = new AtomicLong();
+
     private volatile @Nullable Replica replica;
     private volatile @Nullable Loaded loaded;
     private volatile @Nullable Standing standing;
@@ -197,6 +200,11 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
     /** About what the next snapshot will write. */
     long imageBytes() {
         return unwrittenBytes();
+    }
+
+    /** Of the entries that a start would have to apply again. */
+    long bytesSinceSnapshot() {
+        return bytesSinceSnapshot.get();
     }
 
     /** The effects that are only in the heap. */
@@ -373,6 +381,7 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
         try {
             check();
             Loaded state = current();
+            bytesSinceSnapshot.addAndGet(bytes.length);
             JudgedEntry entry = JudgedEntry.decode(bytes);
             Standing before = state.committed.standing();
             Optional<Committed.Outcome> outcome = state.committed.apply(
@@ -446,6 +455,7 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
         try {
             check();
             Loaded state = current();
+            bytesSinceSnapshot.set(0);
             Remainder rows = linkOutbox(snapshot);
             byte[] committed = state.committed.encode();
             Capture capture = state.files.capture(state.files.range());
@@ -515,6 +525,7 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
             loaded = null;
             standing = null;
             failure = null;
+            bytesSinceSnapshot.set(0);
             if (state != null) {
                 state.judge.close();
                 state.files.close();
