@@ -2,7 +2,6 @@ package hushcount.server.ledger.leader;
 
 import static hushcount.env.Beat.GAP_MILLIS;
 import static hushcount.server.ledger.leader.Pace.SLACK_MILLIS;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -21,10 +20,12 @@ class PaceTest {
             pace.sent(BEAT + SLACK_MILLIS, 1, 0);
         }
         assertThat(dueAt(BEAT, 1)).isEqualTo(NEXT_BEAT - SLACK_MILLIS);
-        pace.sent(NEXT_BEAT, 5, MILLISECONDS.toNanos(GAP_MILLIS));
+        pace.sent(NEXT_BEAT, 5, GAP_MILLIS);
         assertThat(dueAt(NEXT_BEAT, 1)).isEqualTo(NEXT_BEAT + GAP_MILLIS + SLACK_MILLIS);
         long later = NEXT_BEAT + GAP_MILLIS + SLACK_MILLIS;
-        pace.sent(later, 1, MILLISECONDS.toNanos(GAP_MILLIS));
+        pace.sent(later, 1, GAP_MILLIS);
+        later += GAP_MILLIS;
+        pace.sent(later, 1, GAP_MILLIS);
         assertThat(dueAt(later, 1)).isEqualTo(later);
     }
 
@@ -46,6 +47,27 @@ class PaceTest {
     }
 
     @Test
+    void aCrowdThatSendsOnEverySecondBeatGetsOneEntryAndItsLateSendersAnother() {
+        pace.sent(BEAT, 200, 0);
+        long crowdsBeat = BEAT + 2 * GAP_MILLIS;
+
+        assertThat(dueAt(crowdsBeat - 70, 12)).isEqualTo(crowdsBeat + SLACK_MILLIS);
+        assertThat(dueAt(crowdsBeat - 5, 200)).isEqualTo(crowdsBeat - 5);
+        pace.sent(crowdsBeat + SLACK_MILLIS, 188, 95);
+        assertThat(dueAt(crowdsBeat + 40, 12)).isEqualTo(crowdsBeat + 40);
+    }
+
+    @Test
+    void aPartThatComesLongAfterTheCrowdGoesAtOnce() {
+        beSteadyWith(16);
+        long later = BEAT + 10 * GAP_MILLIS + 60;
+
+        assertThat(dueAt(later, 1)).isEqualTo(later);
+        pace.sent(later, 1, 0);
+        assertThat(dueAt(later + 40, 1)).isEqualTo(later + 40);
+    }
+
+    @Test
     void aClockThatIsSetBackHoldsNothingUp() {
         beSteadyWith(16);
         long earlier = BEAT - 10_000 * GAP_MILLIS;
@@ -62,6 +84,6 @@ class PaceTest {
     }
 
     private long dueAt(long nowMillis, int waitingParts) {
-        return nowMillis + NANOSECONDS.toMillis(pace.nanosUntilNext(nowMillis, waitingParts));
+        return nowMillis + NANOSECONDS.toMillis(pace.nanosUntilNext(nowMillis, waitingParts, 0));
     }
 }
