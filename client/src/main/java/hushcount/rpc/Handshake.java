@@ -19,11 +19,13 @@ final class Handshake {
         T run() throws IOException;
     }
 
+    private final HandshakeQueue queue;
     private Stage stage;
     private boolean abandoned;
     private @Nullable FutureTask<?> pending;
 
-    Handshake(boolean serving) {
+    Handshake(HandshakeQueue queue, boolean serving) {
+        this.queue = queue;
         stage = serving ? Stage.ANSWERING : Stage.DIALLING;
     }
 
@@ -45,7 +47,7 @@ final class Handshake {
     synchronized void abandon() {
         abandoned = true;
         if (pending != null && pending.cancel(false)) {
-            HandshakeQueue.SHARED.remove(pending);
+            queue.remove(pending);
         }
     }
 
@@ -55,7 +57,7 @@ final class Handshake {
         }
         FutureTask<T> turn = new FutureTask<>(step::run);
         pending = turn;
-        HandshakeQueue.SHARED.add(stage, turn);
+        queue.add(stage, turn);
         stage = Stage.BEGUN;
         return turn;
     }

@@ -19,9 +19,10 @@ final class HandshakeQueue {
         BEGUN
     }
 
-    /** A higher priority would starve the virtual threads that carry the begun handshakes on. */
-    static final HandshakeQueue SHARED = new HandshakeQueue(Executors.newFixedThreadPool(
-            Math.max(1, Runtime.getRuntime().availableProcessors() / 2), Urgency.BULK.daemons("rpc-handshake")));
+    static final HandshakeQueue SHARED = onThreadsNamed("rpc-handshake");
+
+    /** For the producers that call a node. Hundreds wait for one that starts, and would keep it from finding its peers. */
+    static final HandshakeQueue FOR_PRODUCERS = onThreadsNamed("rpc-producer-handshake");
 
     private final Executor threads;
     private final Deque<Runnable> begun = new ArrayDeque<>();
@@ -31,6 +32,12 @@ final class HandshakeQueue {
 
     HandshakeQueue(Executor threads) {
         this.threads = threads;
+    }
+
+    /** A higher priority would starve the virtual threads that carry the begun handshakes on. */
+    private static HandshakeQueue onThreadsNamed(String name) {
+        return new HandshakeQueue(Executors.newFixedThreadPool(
+                Math.max(1, Runtime.getRuntime().availableProcessors() / 2), Urgency.BULK.daemons(name)));
     }
 
     synchronized void add(Stage stage, Runnable step) {

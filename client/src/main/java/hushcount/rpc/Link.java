@@ -64,11 +64,11 @@ final class Link {
     private boolean flushedMeanwhile;
     private volatile @Nullable SSLException tlsFailure;
 
-    private Link(SocketChannel channel, @Nullable SSLEngine tls, boolean serving) {
+    private Link(SocketChannel channel, @Nullable SSLEngine tls, boolean serving, HandshakeQueue handshakes) {
         this.channel = channel;
         this.tls = tls;
         this.serving = serving;
-        handshake = new Handshake(serving);
+        handshake = new Handshake(handshakes, serving);
         input = new FrameInput(channel, tls, this::flushNow);
         output = new FrameOutput(channel, tls, this::nextFrame);
     }
@@ -76,11 +76,11 @@ final class Link {
     /** The server's certificate must name the address's host string. */
     static Link toServer(SocketChannel channel, @Nullable SSLContext tls, InetSocketAddress address) {
         SSLEngine engine = tls == null ? null : tls.createSSLEngine(address.getHostString(), address.getPort());
-        return new Link(channel, configure(engine, true, false), false);
+        return new Link(channel, configure(engine, true, false), false, HandshakeQueue.SHARED);
     }
 
     static Link toCaller(SocketChannel channel, @Nullable SSLContext tls, boolean needCertificate) {
-        return new Link(channel, configure(tls == null ? null : tls.createSSLEngine(), false, needCertificate), true);
+        return new Link(channel, configure(tls == null ? null : tls.createSSLEngine(), false, needCertificate), true, needCertificate ? HandshakeQueue.SHARED : HandshakeQueue.FOR_PRODUCERS);
     }
 
     private static @Nullable SSLEngine configure(@Nullable SSLEngine engine, boolean client, boolean needCertificate) {

@@ -1,5 +1,7 @@
 package hushcount.rpc;
 
+import java.nio.channels.SocketChannel;
+import java.util.function.BooleanSupplier;
 import hushcount.env.Environment;
 import hushcount.env.Urgency;
 import hushcount.wire.Bounds;
@@ -46,6 +48,7 @@ public final class RpcServer implements AutoCloseable {
     private final Semaphore requestBytes = new Semaphore((int) Bounds.clamp(
             Runtime.getRuntime().maxMemory() / HEAP_DIVISOR, RpcConnection.MAX_MESSAGE_BYTES, Integer.MAX_VALUE));
     private final Thread acceptor;
+    private volatile BooleanSupplier hangsUp = () -> false;
     private volatile BiConsumer<String, String> onIncompatible = (token, reason) -> {};
 
     /** A server for peers, each of which must show a certificate that the context trusts. Its name is their token. */
@@ -110,6 +113,11 @@ public final class RpcServer implements AutoCloseable {
         onIncompatible = tokenAndReason;
     }
 
+    /** Has new callers dropped before their handshake, which would be wasted on a server that cannot check their tokens. */
+    public void hangUpWhile(BooleanSupplier condition) {
+        hangsUp = condition;
+    }
+
     public int port() {
         return listener.socket().getLocalPort();
     }
@@ -122,7 +130,12 @@ public final class RpcServer implements AutoCloseable {
     private void acceptAll() {
         while (listener.isOpen()) {
             try {
-                admit(Link.toCaller(listener.accept(), tls, peers != null));
+                SocketChannel caller = listener.accept();
+                if (hangsUp.getAsBoolean()) {
+                    caller.close();
+                } else {
+                    admit(Link.toCaller(caller, tls, peers != null));
+                }
             } catch (IOException e) {
                 if (listener.isOpen()) {
                     LOG.log(Level.WARNING, "Cannot accept a connection on port " + port() + ": " + e.getMessage());

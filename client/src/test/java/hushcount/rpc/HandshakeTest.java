@@ -45,7 +45,7 @@ class HandshakeTest {
 
     @Test
     void abandoningEndsTheWaitForAStepAndRefusesFurtherOnes() {
-        Handshake handshake = new Handshake(true);
+        Handshake handshake = new Handshake(HandshakeQueue.SHARED, true);
         CompletableFuture<Void> end = new CompletableFuture<>();
 
         assertThatThrownBy(() -> handshake.compute(() -> {

@@ -1,5 +1,6 @@
 package hushcount.cli.local;
 
+import hushcount.server.control.link.RosterKeeper;
 import hushcount.cli.api.Access;
 import hushcount.cli.api.Api;
 import hushcount.cli.api.Deadline;
@@ -178,6 +179,9 @@ public final class LocalCluster implements AutoCloseable {
             } else {
                 directory.create(addresses(), settings, testClock, !tls, genesis -> genesis.countingLike(other));
                 directory.spendPermits();
+            }
+            for (NodeDirectory node : directory.nodes()) {
+                RosterKeeper.noteNeverRun(ClusterDirectory.readConfig(node.config()), node.roster());
             }
         }
 

@@ -66,7 +66,9 @@ public final class TrainCommand implements Callable<Integer> {
             LocalNode trainee = cluster.nodes().getFirst();
             String recording = "-XX:AOTConfiguration=" + cluster.directory().resolve("recording");
             load(cluster, duration.dividedBy(6));
-            trainee.kill();
+            // After a kill of all the first node leads the controller, so the cache gets that code too.
+            cluster.nodes().forEach(LocalNode::kill);
+            cluster.nodes().stream().skip(1).forEach(LocalNode::start);
             watchRestart(cluster, new LocalNode(trainee.directory(), NODES, List.of("-XX:AOTMode=record", recording)));
             assemble(new LocalNode(
                     trainee.directory(),

@@ -1,5 +1,7 @@
 package hushcount.server.counter;
 
+import java.nio.file.Files;
+import java.util.function.BooleanSupplier;
 import hushcount.env.Environment;
 import hushcount.privacy.noise.Salts;
 import hushcount.server.admin.NodeReport.CounterCopy;
@@ -43,6 +45,8 @@ import java.util.function.ToLongFunction;
 public final class CounterService implements AutoCloseable {
     private static final Duration BETWEEN_HANDOVERS = Duration.ofSeconds(2);
     private static final Duration BETWEEN_MEASUREMENTS = Duration.ofSeconds(1);
+    /** The ledgers and the compilers keep so many busy at a start. */
+    private static final int FEW_CORES = 4;
 
     private final ClusterView views;
     private final Journal journal;
@@ -57,6 +61,7 @@ public final class CounterService implements AutoCloseable {
     private final Worker handing;
     private final RememberedMemory remembered;
     private final Worker remembering;
+    private final boolean restartsOnFewCores;
 
     /** @param leastJournalBytes {@link Journal#USUAL_LEAST_BYTES}, except in tests */
     public CounterService(
@@ -73,6 +78,7 @@ public final class CounterService implements AutoCloseable {
             PrometheusRegistry metrics) {
         KeyHasher hasher = new KeyHasher(genesis.countKey());
         this.views = views;
+        restartsOnFewCores = env.processors() <= FEW_CORES && Files.exists(directory);
         journal = new Journal(env, directory.resolve("journal"), leastJournalBytes);
         copies = new Copies(
                 env,
@@ -123,6 +129,16 @@ public final class CounterService implements AutoCloseable {
     /** To be called when a shared file has arrived, for which a minute may be waiting. */
     public void wake() {
         driver.wake();
+    }
+
+    /**
+     * Has a node that restarts on few cores load and recount its copies only once its ledgers no longer need them all. No release
+     * is later for it, since a release waits for the ledgers too.
+     */
+    public void startAfter(BooleanSupplier ledgersAreBusy) {
+        if (restartsOnFewCores) {
+            driver.holdLoadsWhile(ledgersAreBusy);
+        }
     }
 
     public CounterReader reader() {

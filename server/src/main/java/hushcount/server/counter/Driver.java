@@ -1,5 +1,6 @@
 package hushcount.server.counter;
 
+import java.util.function.BooleanSupplier;
 import hushcount.env.Environment;
 import hushcount.env.Urgency;
 import hushcount.formats.Minutes;
@@ -43,6 +44,7 @@ final class Driver implements AutoCloseable {
     private final MinuteDelays delays;
     private final Set<ShardCopy> recovering = ConcurrentHashMap.newKeySet();
     private final ExecutorService recoveries;
+    private volatile BooleanSupplier loadsWait = () -> false;
     private boolean inLull;
 
     /** Whether the thread sleeps until its next round, and then takes whatever has arrived. */
@@ -80,6 +82,10 @@ final class Driver implements AutoCloseable {
     /** See {@link CountingBacklog#isRecount}. */
     boolean isRecounting() {
         return backlog.isRecount();
+    }
+
+    void holdLoadsWhile(BooleanSupplier condition) {
+        loadsWait = condition;
     }
 
     void wake() {
@@ -134,7 +140,9 @@ final class Driver implements AutoCloseable {
         if (wasInLull && !inLull) {
             writeRuns(held, view);
         }
-        held.forEach(this::recoverIfOrdered);
+        if (!loadsWait.getAsBoolean()) {
+            held.forEach(this::recoverIfOrdered);
+        }
         return inLull ? Collections.min(List.of(REST, releasePause.left())) : REST;
     }
 

@@ -131,6 +131,11 @@ public final class IngestService implements AutoCloseable {
         return view;
     }
 
+    /** False before the first view, and while the node is cut off from the controller. */
+    public boolean knowsTokens() {
+        return views.knowsTokens() && views.current() != null;
+    }
+
     public Optional<Token> producer(String greetingText) {
         if (!views.knowsTokens()) {
             throw new Refusal(503, "This node is cut off from the controller, so it cannot check the token.");

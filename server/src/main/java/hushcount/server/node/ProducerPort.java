@@ -23,6 +23,7 @@ public final class ProducerPort implements AutoCloseable {
                 new InetSocketAddress(host, config.self().ingestPort()),
                 config.plainHttp() ? null : tls,
                 secret -> ingest.producer(secret).isPresent());
+        port.hangUpWhile(() -> !ingest.knowsTokens());
         port.whenIncompatible((secret, reason) ->
                 ingest.producer(secret).ifPresent(token -> incompatible.refused(token.name(), reason)));
         port.registerWithToken(Ingest.METHOD, ingest::ingestBatches);

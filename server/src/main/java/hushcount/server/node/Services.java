@@ -149,6 +149,7 @@ public final class Services implements AutoCloseable {
                     files,
                     leastJournalBytes,
                     metrics));
+            counter.startAfter(ledger::isBusyWithLeads);
             files.onArrival(counter::wake);
             ledger.readCataloguesFrom(files);
             ledger.shareMemory(counter::residentBytes, counter::hasRoom);

@@ -1,5 +1,12 @@
 package hushcount.server.tls;
 
+import java.security.spec.PKCS8EncodedKeySpec;
+import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
+import java.util.regex.Pattern;
+import java.util.regex.Matcher;
+import java.util.Base64;
+import java.util.Optional;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.IOException;
@@ -20,10 +27,27 @@ import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
 
 /** Keys and certificates as PEM files, written atomically and readable by their owner alone. */
 final class PemFiles {
+    private static final Pattern PKCS8 = Pattern.compile("-----BEGIN PRIVATE KEY-----([^-]+)-----END PRIVATE KEY-----\\s*");
+
     private PemFiles() {}
 
     static PrivateKey readKey(Path file) throws IOException {
-        return parseKey(Files.readString(file, ISO_8859_1), file.toString());
+        String text = Files.readString(file, ISO_8859_1);
+        Optional<PrivateKey> own = parseOwnKey(text);
+        return own.isPresent() ? own.get() : parseKey(text, file.toString());
+    }
+
+    /** Bouncy Castle's jars are signed, so no cache holds their classes, and a node would check the signatures at every start. */
+    private static Optional<PrivateKey> parseOwnKey(String text) {
+        Matcher block = PKCS8.matcher(text);
+        try {
+            return block.matches()
+                    ? Optional.of(KeyFactory.getInstance("EC")
+                            .generatePrivate(new PKCS8EncodedKeySpec(Base64.getMimeDecoder().decode(block.group(1)))))
+                    : Optional.empty();
+        } catch (GeneralSecurityException | IllegalArgumentException ofAnotherKind) {
+            return Optional.empty();
+        }
     }
 
     static PrivateKey parseKey(String text, String origin) throws IOException {

@@ -113,6 +113,11 @@ public final class RosterKeeper {
         AtomicFile.write(file, FORMAT, Json.write(alone));
     }
 
+    /** For a folder that was made just now, and of which no copy can have run. As a lone founder it then waits for no others. */
+    public static void noteNeverRun(NodeConfig config, Path file) throws IOException {
+        AtomicFile.write(file, FORMAT, Json.write(Placements.firstRoster(config.genesis())));
+    }
+
     /** For a node that has no folder yet: it takes every roster that is offered. */
     public static void takeOffers(Peers peers, Consumer<Roster> taker) {
         peers.registerForAnyCertificate(PeerMethod.OFFER_ROSTER, request -> {

@@ -90,11 +90,12 @@ public record CounterPlanner(ControllerState state, NodeReports nodeReports, Nod
                             mover.repair(asIfFinished(placement), cargo(placement))
                                     .target()));
         }
+        boolean catchesUp = MassRestart.isUnderWay(state.topology(), nodeReports);
         for (int shard = 0; shard < placements.size(); shard++) {
             Placement placement = placements.get(shard);
             if (losesNothingByMoving(shard, placement.members())) {
                 Placement relieved = mover.relieve(placement, cargo(placement), pool.forecast()::staysShortOfMemory);
-                placements.set(shard, mover.balance(relieved, cargo(placement)).orElse(relieved));
+                placements.set(shard, catchesUp ? relieved : mover.balance(relieved, cargo(placement)).orElse(relieved));
             } else {
                 placements.set(shard, replaceLaggard(shard, placement, mover));
             }

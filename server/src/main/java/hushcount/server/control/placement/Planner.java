@@ -58,6 +58,7 @@ public final class Planner {
     private final NodeSizes sizes;
     private final double allSizes;
     private final SplitPace splits;
+    private final boolean catchesUp;
     private int nextLedgerId;
 
     private Planner(ControllerState state, NodeReports nodeReports) {
@@ -75,6 +76,7 @@ public final class Planner {
                 .sum();
         this.splits = new SplitPace(
                 state.topology().ledgers(), nodeReports, state.progress().nextMinute());
+        this.catchesUp = MassRestart.isUnderWay(state.topology(), nodeReports);
         this.nextLedgerId = state.policy().nextLedgerId();
     }
 
@@ -391,7 +393,8 @@ public final class Planner {
     }
 
     private boolean healthy(LedgerShard shard) {
-        return !shard.placement().moving()
+        return !catchesUp
+                && !shard.placement().moving()
                 && !nodeReports.isAnyUnderMaintenance()
                 && shard.splitChild() == 0
                 && shard.rescue() == null

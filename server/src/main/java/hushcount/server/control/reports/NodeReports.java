@@ -1,5 +1,6 @@
 package hushcount.server.control.reports;
 
+import java.time.Duration;
 import hushcount.server.admin.DayRuns;
 import hushcount.server.admin.Impairment;
 import hushcount.server.admin.LedgerTrouble;
@@ -279,6 +280,11 @@ public final class NodeReports {
     /** Whether a node is up, but for so short a time that its copies may not be at work yet. */
     public boolean hasJustReturned(String node) {
         return silence.hasJustReturned(node);
+    }
+
+    /** Since it returned, or first reported to this leader. */
+    public boolean isUpForLessThan(Duration time, String node) {
+        return silence.isUpForLessThan(time, node);
     }
 
     /** Whether a node is not up, but has been silent for less than its lease lasts. */

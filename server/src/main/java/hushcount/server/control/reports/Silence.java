@@ -139,7 +139,11 @@ public final class Silence {
     }
 
     boolean hasJustReturned(String node) {
-        return isUp(node) && isWithinARestartOf(upSinceMillis.getOrDefault(node, nowMillis));
+        return isUpForLessThan(RESTART, node);
+    }
+
+    boolean isUpForLessThan(Duration time, String node) {
+        return isUp(node) && nowMillis - upSinceMillis.getOrDefault(node, nowMillis) < time.toMillis();
     }
 
     boolean mayOnlyPause(String node) {

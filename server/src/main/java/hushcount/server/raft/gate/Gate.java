@@ -102,6 +102,7 @@ public final class Gate {
     private volatile boolean knowsMark;
 
     private volatile boolean announcing;
+    private volatile boolean firstInLine;
     private long heardOfSelf;
     private long nextSurveyNanos;
     private @Nullable Long unfencedSinceNanos;
@@ -138,6 +139,11 @@ public final class Gate {
 
     public boolean isOpen() {
         return open;
+    }
+
+    /** Whether the last survey found no leader, and no member that should lead before this one has as long a log. */
+    public boolean isFirstInLine() {
+        return firstInLine;
     }
 
     public String reason() {
@@ -187,6 +193,7 @@ public final class Gate {
     /** Closes for a restart within this process, which remembers how far it was, and so needs no peer. */
     public void close(ReplicaStanding reached) {
         open = false;
+        firstInLine = false;
         testimonies.forget();
         Floor known = floor;
         floor = known == null
@@ -341,6 +348,7 @@ public final class Gate {
         relays = hasWaitedLong() && outcome instanceof FloorRule.Waiting
                 ? answers.keySet().stream().filter(node -> !node.equals(self)).toList()
                 : List.of();
+        firstInLine = firstInLine(answers, view).equals(Optional.of(self));
         switch (outcome) {
             case Floor found -> adopt(found);
             case FloorRule.Birth(Floor found) -> {
@@ -350,6 +358,15 @@ public final class Gate {
             case FloorRule.Waiting(String why) -> reason = why;
             case FloorRule.Unfenced _ -> reason = floor == null ? "waiting to hear from a leader" : reason;
         }
+    }
+
+    private static Optional<String> firstInLine(Map<String, ReplicaStanding> answers, GroupView view) {
+        if (answers.values().stream().anyMatch(ReplicaStanding::leader)) {
+            return Optional.empty();
+        }
+        TermIndex newest = ReplicaStanding.newest(answers.values()).last();
+        Set<String> electable = FloorRule.nodesThat(answer -> answer.last().equals(newest), answers);
+        return view.members().stream().filter(electable::contains).findFirst();
     }
 
     /** Until then the others may only be starting, and a leader may yet leave the silent one out. */

@@ -1,5 +1,6 @@
 package hushcount.server.raft.run;
 
+import hushcount.server.raft.gate.Gate;
 import hushcount.env.Environment;
 import hushcount.server.raft.link.GroupLink;
 import hushcount.server.raft.standing.Membership;
@@ -52,6 +53,29 @@ public final class EarlyElection {
                             }
                         },
                         parts.pool());
+    }
+
+    /**
+     * For the {@linkplain Gate#isFirstInLine first in line} of a group whose members have all restarted. It need not be loaded, since
+     * only a leader can tell how much of the log to replay. It tries again while the others' gates are still shut.
+     */
+    void standAfterRestart() {
+        long untilNanos = System.nanoTime() + parts.link().tuning().voteTimeout().toNanos();
+        standUntil(parts.gate().floorTerm(), untilNanos);
+    }
+
+    private void standUntil(long lastTerm, long untilNanos) {
+        synchronized (division) {
+            if (!run.isUp() || run.term() > lastTerm || run.leaderHint().isPresent() || System.nanoTime() - untilNanos > 0) {
+                return;
+            }
+            if (!run.members().isChanging() && division.getRaftConf().getPeer(division.getId()) != null) {
+                RatisInjector.stand(division);
+            }
+        }
+        Environment.SYSTEM
+                .after(parts.link().tuning().heartbeat().dividedBy(2))
+                .execute(() -> parts.pool().execute(() -> standUntil(lastTerm, untilNanos)));
     }
 
     private boolean forgetLeaderOf(long term) {

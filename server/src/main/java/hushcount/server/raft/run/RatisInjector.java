@@ -266,6 +266,24 @@ final class RatisInjector {
         }
     }
 
+    /** Makes a candidate a follower in the same term, with a new timer, as Ratis does to one that has lost. */
+    static void followAgain(RaftServer.Division division) {
+        try {
+            synchronized (division) {
+                if (division.getInfo().isCandidate()) {
+                    call(
+                            method(division, "changeToFollowerAndPersistMetadata", long.class, boolean.class, Object.class),
+                            division,
+                            division.getInfo().getCurrentTerm(),
+                            false,
+                            "the restart gate has opened");
+                }
+            }
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError("this version of Ratis ends its elections differently", e);
+        }
+    }
+
     /** Returns what sets a follower's election timer back to where it is now. */
     static Runnable markElectionTimer(RaftServer.Division division) {
         try {

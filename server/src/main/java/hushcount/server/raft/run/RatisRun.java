@@ -292,8 +292,11 @@ public final class RatisRun implements MachineDriver.Run {
         loaderMayGoOn.raise();
         RatisInjector.setElectionsPaused(division, false);
         if (division.getInfo().isCandidate()) {
-            // It timed out during the pause, and only a new term restarts its timer.
-            Terms.raise(division, link, term() + 1);
+            // It timed out during the pause. A new term would restart its timer too, but spoil the others' election.
+            RatisInjector.followAgain(division);
+        }
+        if (parts.gate().isFirstInLine()) {
+            earlyElection().standAfterRestart();
         }
     }
 
