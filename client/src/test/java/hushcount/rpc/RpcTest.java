@@ -82,6 +82,15 @@ class RpcTest {
     }
 
     @Test
+    void aServerThatHangsUpReadsNoGreetingUntilItIsReady() {
+        server.hangUpWhile(() -> true);
+        assertThat(failureOf(connection.call(ECHO, HELLO, LONG)).kind()).isEqualTo(RpcException.Kind.UNREACHABLE);
+
+        server.hangUpWhile(() -> false);
+        awaitAnswer(connection);
+    }
+
+    @Test
     void corkedCallsLeaveTogetherAndGetTheirOwnAnswers() {
         awaitAnswer(connection);
         List<CompletableFuture<byte[]>> answers;

@@ -1,6 +1,5 @@
 package hushcount.server.counter;
 
-import java.nio.file.Files;
 import java.util.function.BooleanSupplier;
 import hushcount.env.Environment;
 import hushcount.privacy.noise.Salts;
@@ -45,8 +44,6 @@ import java.util.function.ToLongFunction;
 public final class CounterService implements AutoCloseable {
     private static final Duration BETWEEN_HANDOVERS = Duration.ofSeconds(2);
     private static final Duration BETWEEN_MEASUREMENTS = Duration.ofSeconds(1);
-    /** The ledgers and the compilers keep so many busy at a start. */
-    private static final int FEW_CORES = 4;
 
     private final ClusterView views;
     private final Journal journal;
@@ -61,9 +58,11 @@ public final class CounterService implements AutoCloseable {
     private final Worker handing;
     private final RememberedMemory remembered;
     private final Worker remembering;
-    private final boolean restartsOnFewCores;
 
-    /** @param leastJournalBytes {@link Journal#USUAL_LEAST_BYTES}, except in tests */
+    /**
+     * @param leastJournalBytes {@link Journal#USUAL_LEAST_BYTES}, except in tests
+     * @param loadsWait while it holds, no copy begins to read its files
+     */
     public CounterService(
             Environment env,
             Genesis genesis,
@@ -75,10 +74,10 @@ public final class CounterService implements AutoCloseable {
             DiskGuard disk,
             LocalFiles files,
             int leastJournalBytes,
+            BooleanSupplier loadsWait,
             PrometheusRegistry metrics) {
         KeyHasher hasher = new KeyHasher(genesis.countKey());
         this.views = views;
-        restartsOnFewCores = env.processors() <= FEW_CORES && Files.exists(directory);
         journal = new Journal(env, directory.resolve("journal"), leastJournalBytes);
         copies = new Copies(
                 env,
@@ -90,7 +89,7 @@ public final class CounterService implements AutoCloseable {
                 (day, shard) -> knownKeys(files, day, shard),
                 files);
         PeerFiles peerFiles = new PeerFiles(env, peers, copier, disk, copies::get);
-        driver = new Driver(env, copies, views, feed, peerFiles, new MinuteDelays(env, metrics));
+        driver = new Driver(env, copies, views, feed, peerFiles, new MinuteDelays(env, metrics), loadsWait);
         checkpointer = new Checkpointer(env, copies, journal, views, driver::wake);
         remoteDays = new RemoteDays(env, views, disk, copies::get);
         maintenance = new ArchiveMaintenance(env, copies, views, peerFiles, remoteDays, driver::wake);
@@ -129,16 +128,6 @@ public final class CounterService implements AutoCloseable {
     /** To be called when a shared file has arrived, for which a minute may be waiting. */
     public void wake() {
         driver.wake();
-    }
-
-    /**
-     * Has a node that restarts on few cores load and recount its copies only once its ledgers no longer need them all. No release
-     * is later for it, since a release waits for the ledgers too.
-     */
-    public void startAfter(BooleanSupplier ledgersAreBusy) {
-        if (restartsOnFewCores) {
-            driver.holdLoadsWhile(ledgersAreBusy);
-        }
     }
 
     public CounterReader reader() {

@@ -44,7 +44,7 @@ final class Driver implements AutoCloseable {
     private final MinuteDelays delays;
     private final Set<ShardCopy> recovering = ConcurrentHashMap.newKeySet();
     private final ExecutorService recoveries;
-    private volatile BooleanSupplier loadsWait = () -> false;
+    private final BooleanSupplier loadsWait;
     private boolean inLull;
 
     /** Whether the thread sleeps until its next round, and then takes whatever has arrived. */
@@ -56,7 +56,9 @@ final class Driver implements AutoCloseable {
             ClusterView views,
             DeltaFeed feed,
             PeerFiles peerFiles,
-            MinuteDelays delays) {
+            MinuteDelays delays,
+            BooleanSupplier loadsWait) {
+        this.loadsWait = loadsWait;
         this.env = env;
         worker = new Worker(env, "counter", Urgency.RELEASE, this::step);
         lanes = new ShardWorkers(env, "counter", Urgency.RELEASE, MOST_LANES);
@@ -82,10 +84,6 @@ final class Driver implements AutoCloseable {
     /** See {@link CountingBacklog#isRecount}. */
     boolean isRecounting() {
         return backlog.isRecount();
-    }
-
-    void holdLoadsWhile(BooleanSupplier condition) {
-        loadsWait = condition;
     }
 
     void wake() {

@@ -1,5 +1,6 @@
 package hushcount.server.node;
 
+import java.nio.file.Files;
 import hushcount.env.Environment;
 import hushcount.server.admin.NodeRelease;
 import hushcount.server.admin.NodeReport;
@@ -60,6 +61,9 @@ public final class Services implements AutoCloseable {
     public interface Raft {
         RaftHost open(Path directory, FileCopier copier) throws IOException;
     }
+
+    /** At a start, the ledgers and the compilers keep so many busy. */
+    private static final int FEW_CORES = 4;
 
     private final Running running = new Running();
     private final String self;
@@ -137,10 +141,13 @@ public final class Services implements AutoCloseable {
             // Replicas must stop before the ledger frees the memory that they apply entries to.
             running.keep(raft);
             SharedFiles files = running.keep(new SharedFiles(env, data.resolve("shared"), link, peers, copier, disk));
+            Path counts = data.resolve("counter");
+            // A release waits for the ledgers too, so none is later if they have the cores first.
+            boolean ledgersGoFirst = processors <= FEW_CORES && Files.exists(counts);
             counter = running.keep(new CounterService(
                     env,
                     genesis,
-                    data.resolve("counter"),
+                    counts,
                     link,
                     anyCell,
                     ledger.feed(),
@@ -148,8 +155,8 @@ public final class Services implements AutoCloseable {
                     disk,
                     files,
                     leastJournalBytes,
+                    () -> ledgersGoFirst && ledger.isBusyWithLeads(),
                     metrics));
-            counter.startAfter(ledger::isBusyWithLeads);
             files.onArrival(counter::wake);
             ledger.readCataloguesFrom(files);
             ledger.shareMemory(counter::residentBytes, counter::hasRoom);

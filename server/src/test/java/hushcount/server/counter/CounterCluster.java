@@ -1,5 +1,6 @@
 package hushcount.server.counter;
 
+import java.util.function.BooleanSupplier;
 import static hushcount.fixtures.Eventually.await;
 
 import hushcount.env.Environment;
@@ -67,6 +68,8 @@ final class CounterCluster extends StagedViews implements AutoCloseable {
     /** For the nodes that start from now on. */
     int leastJournalBytes = Journal.USUAL_LEAST_BYTES;
 
+    BooleanSupplier loadsWait = () -> false;
+
     private final Path root;
     private final Random random;
     private final Map<Integer, Reference> references = new TreeMap<>();
@@ -118,6 +121,7 @@ final class CounterCluster extends StagedViews implements AutoCloseable {
                 new DiskGuard(() -> withinReserve.contains(node) ? RESERVE_BYTES : Long.MAX_VALUE, RESERVE_BYTES),
                 id -> Optional.ofNullable(sharedFiles.get(node + "/" + id)),
                 leastJournalBytes,
+ loadsWait,
                 new PrometheusRegistry());
         running.put(node, new Running(service, copier));
     }

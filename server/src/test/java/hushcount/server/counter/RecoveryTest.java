@@ -1,5 +1,7 @@
 package hushcount.server.counter;
 
+import hushcount.server.admin.NodeReport.CounterCopy;
+import java.util.concurrent.atomic.AtomicInteger;
 import static hushcount.fixtures.Eventually.await;
 import static hushcount.server.counter.CounterCluster.DAY;
 import static hushcount.server.counter.CounterCluster.MIDNIGHT;
@@ -72,6 +74,23 @@ class RecoveryTest {
         NODES.forEach(cluster::start);
         cluster.playThrough(MORNING);
         new Expect(cluster, DAY).everySeries();
+    }
+
+    @Test
+    void noCopyLoadsWhileTheLedgersNeedTheCore() {
+        var ledgersAreBusy = new AtomicBoolean(true);
+        var rounds = new AtomicInteger();
+        cluster.loadsWait = () -> rounds.incrementAndGet() > 0 && ledgersAreBusy.get();
+        cluster.stop("n1");
+        cluster.start("n1");
+
+        await("the copies", () -> cluster.service("n1").report().size() == CounterCluster.SHARDS);
+        int before = rounds.get();
+        await("more rounds", () -> rounds.get() > before + 3);
+        assertThat(cluster.service("n1").report()).noneMatch(CounterCopy::current);
+
+        ledgersAreBusy.set(false);
+        cluster.awaitWhole();
     }
 
     @Test

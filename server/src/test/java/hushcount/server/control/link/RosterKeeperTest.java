@@ -49,6 +49,19 @@ class RosterKeeperTest implements Peers {
         assertThat(asked).contains(nodes.get(1).id());
     }
 
+    @Test
+    void aLoneFounderWaitsForNodesThatItHasForgottenUnlessItHasNeverRun() throws IOException {
+        RosterKeeper blank = keeper(List.of(self));
+        blank.askAround(List.of());
+        assertThat(blank.confirmed()).isFalse();
+
+        Genesis genesis = Genesis.create(List.of(self), Settings.DEFAULT, List.of(), null);
+        RosterKeeper.noteNeverRun(new NodeConfig(self, nodes, false, genesis), directory.resolve("roster"));
+        RosterKeeper unused = keeper(List.of(self));
+        unused.askAround(List.of());
+        assertThat(unused.confirmed()).isTrue();
+    }
+
     private RosterKeeper keeper(List<NodeAddress> firstNodes) throws IOException {
         Genesis genesis = Genesis.create(firstNodes, Settings.DEFAULT, List.of(), null);
         return new RosterKeeper(

@@ -95,6 +95,21 @@ class PlannerTest {
     }
 
     @Test
+    void nothingIsEvenedOutWhileManyNodesCatchUpAfterARestart() {
+        PaperCluster cluster = new PaperCluster(9, 0);
+        cluster.gated.addAll(List.of("n1", "n2", "n3"));
+        cluster.order(new AdminRequest.AddNode(PaperCluster.node(9, 0)));
+        cluster.order(new AdminRequest.AddNode(PaperCluster.node(10, 0)));
+        List<Placement> before = cluster.placements();
+        cluster.settle();
+        assertThat(cluster.placements()).isEqualTo(before);
+
+        cluster.gated.removeAll(List.of("n2", "n3"));
+        cluster.settle();
+        assertThat(cluster.placements()).isNotEqualTo(before);
+    }
+
+    @Test
     void statusSaysThatSplitsWaitForATestClock() {
         PaperCluster cluster = new PaperCluster(3, 0);
         cluster.order(new AdminRequest.AddNode(PaperCluster.node(3, 0)));
