@@ -44,7 +44,7 @@ The old build has no clean power cut: one waited 53 s with half of each core, an
 Some loaded copies got their lead only 5 to 12 s later. The kernel's `schedstat` showed a likely cause. In the 20 s after a second fault, the thread for TLS handshakes ran for 0.5 s and waited 7 to 9 s
 for the core. The threads that move the gates and pass leads on waited up to 5 s. All have the lowest priority.
 
-[A patch](../experiments/urgent-handshakes) ranks them with the verdicts, unless 16 handshakes wait. In the first 16 s they then waited at most 2.4 and 1.5 s.
+A patch, [adopted in 7.0.0](start.md), ranks them with the verdicts, unless 16 handshakes wait. In the first 16 s they then waited at most 2.4 and 1.5 s.
 
 | | Events a second | Second fault: wait; lag | Restart: wait; whole | Power cut: wait; lag |
 |---|---|---|---|---|

@@ -174,7 +174,7 @@ At 200,000 events a second, one traced start had the ledgers' gates open after 1
 |---|---|
 | The optimizing compiler at a low priority for 10 s | The controller led after 5.0 and 5.4 s, against 5.4 and 8.4. Events waited no less. |
 | Ten times its thresholds; also higher ones for the quick compiler; both compilers at the usual priority | The controller led after 5.5 to 6.5 s, twice each. Events waited no less. |
-| [Urgent handshakes](../experiments/urgent-handshakes), once beside the build without them | A second fault cost 8.9 s against 10.9, and a kill of all 30.2 against 25.9. |
+| Urgent handshakes, once beside the build without them | A second fault cost 8.9 s against 10.9, and a kill of all 30.2 against 25.9. |
 
 The trials of options restarted one cluster again and again, and its growing log added more than any option saved. So they rule out only a large gain. Two leads remain:
 

@@ -19,6 +19,8 @@ final class HandshakeQueue {
         BEGUN
     }
 
+    private static final int FEWEST_STEPS_OF_A_STORM = 16;
+
     static final HandshakeQueue SHARED = onThreadsNamed("rpc-handshake");
 
     /** For the producers that call a node. Hundreds wait for one that starts, and would keep it from finding its peers. */
@@ -34,7 +36,6 @@ final class HandshakeQueue {
         this.threads = threads;
     }
 
-    /** A higher priority would starve the virtual threads that carry the begun handshakes on. */
     private static HandshakeQueue onThreadsNamed(String name) {
         return new HandshakeQueue(Executors.newFixedThreadPool(
                 Math.max(1, Runtime.getRuntime().availableProcessors() / 2), Urgency.BULK.daemons(name)));
@@ -46,7 +47,20 @@ final class HandshakeQueue {
             case ANSWERING -> answering.addFirst(step);
             case BEGUN -> begun.addLast(step);
         }
-        threads.execute(() -> next().run());
+        threads.execute(() -> {
+            urgency().adopt();
+            next().run();
+        });
+    }
+
+    /**
+     * A node that has just started has a full core, and verdicts wait for a few handshakes. In a storm, that priority would starve the
+     * virtual threads that carry the begun handshakes on.
+     */
+    synchronized Urgency urgency() {
+        return begun.size() + dialling.size() + answering.size() < FEWEST_STEPS_OF_A_STORM
+                ? Urgency.VERDICT
+                : Urgency.BULK;
     }
 
     synchronized void remove(Runnable step) {

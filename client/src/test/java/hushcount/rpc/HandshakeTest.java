@@ -1,5 +1,7 @@
 package hushcount.rpc;
 
+import java.util.stream.IntStream;
+import hushcount.env.Urgency;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -41,6 +43,15 @@ class HandshakeTest {
         turns.forEach(Runnable::run);
 
         assertThat(served).containsExactly("kept");
+    }
+
+    @Test
+    void aFewHandshakesRankWithTheVerdictsAndAStormDoesNot() {
+        add(Stage.DIALLING, "one");
+        assertThat(queue.urgency()).isEqualTo(Urgency.VERDICT);
+
+        IntStream.range(0, 50).forEach(_ -> add(Stage.ANSWERING, "another"));
+        assertThat(queue.urgency()).isEqualTo(Urgency.BULK);
     }
 
     @Test

@@ -174,7 +174,9 @@ final class Supervisor {
                     step();
                     run().ifPresent(RatisRun::resignIfFarFromAll);
                     boolean passesOnLead = run().filter(RatisRun::passOnLead).isPresent();
-                    pause = tuning.electionTimeout().dividedBy(parts.gate().isOpen() && !passesOnLead ? 2 : 8);
+                    boolean mayBeAwaited = passesOnLead || !parts.gate().isOpen();
+                    (mayBeAwaited ? Urgency.VERDICT : Urgency.BULK).adopt();
+                    pause = tuning.electionTimeout().dividedBy(mayBeAwaited ? 8 : 2);
                     // A short run proves nothing. A replica that fails as soon as it leads would win every election,
                     // if it always came back before the others' time-outs.
                     if (System.nanoTime() - failedNanos > tuning.patience().toNanos()) {

@@ -197,12 +197,14 @@ public final class LogFiles {
                 continue;
             }
             List<Integer> unsyncedOffsets = new ArrayList<>();
-            LogSegment.Visitor noteUnsynced = (entry, offset, _) -> {
+            SegmentSummary.Builder summary = new SegmentSummary.Builder();
+            LogSegment.Visitor note = (entry, offset, length) -> {
+                summary.add(entry, length);
                 if (entry.getIndex() > mark.syncedIndex()) {
                     unsyncedOffsets.add(offset);
                 }
             };
-            LogSegment.Contents contents = readsAll ? readWithKeys(segment, noteUnsynced) : segment.skim(noteUnsynced);
+            LogSegment.Contents contents = readsAll ? readWithKeys(segment, note) : segment.skim(note);
             List<TermIndex> entries = contents.entries();
             if (entries.stream()
                     .anyMatch(entry -> entry.getIndex() == snapshot.getIndex() && !entry.equals(snapshot))) {
@@ -234,9 +236,21 @@ public final class LogFiles {
                 if (segment.isOpen() || !contents.whole()) {
                     close(segment, contents.bytes(), last.getIndex());
                 }
+                if (segment.isOpen() && contents.whole()) {
+                    summarize(LogSegment.closed(directory, segment.first(), last.getIndex()), summary);
+                }
             }
         }
         return last;
+    }
+
+    /** Spares the run that follows a second reading. */
+    private static void summarize(LogSegment segment, SegmentSummary.Builder summary) {
+        try {
+            summary.writeBeside(segment);
+        } catch (IOException e) {
+            LOGGER.debug("{} gets no summary", segment.file(), e);
+        }
     }
 
     /** An entry whose key is lost is as good as damaged, so the segment's sound part ends before it. */

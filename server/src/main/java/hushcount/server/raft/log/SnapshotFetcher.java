@@ -1,5 +1,6 @@
 package hushcount.server.raft.log;
 
+import hushcount.env.Urgency;
 import hushcount.rpc.RpcException;
 import hushcount.server.raft.ReplicatedMachine;
 import hushcount.server.store.DamagedFileException;
@@ -76,6 +77,7 @@ public final class SnapshotFetcher {
             files.noteFetching(true);
             copying = Thread.ofPlatform()
                     .daemon()
+                    .priority(Urgency.BULK.priority())
                     .name("raft-" + groupId + "-fetch")
                     .start(() -> fetch(offer, heldBytes));
         }

@@ -1,0 +1,1 @@
+# The start, until each shard has a leader
