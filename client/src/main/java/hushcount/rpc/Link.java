@@ -80,7 +80,11 @@ final class Link {
     }
 
     static Link toCaller(SocketChannel channel, @Nullable SSLContext tls, boolean needCertificate) {
-        return new Link(channel, configure(tls == null ? null : tls.createSSLEngine(), false, needCertificate), true, needCertificate ? HandshakeQueue.SHARED : HandshakeQueue.FOR_PRODUCERS);
+        return new Link(
+                channel,
+                configure(tls == null ? null : tls.createSSLEngine(), false, needCertificate),
+                true,
+                needCertificate ? HandshakeQueue.SHARED : HandshakeQueue.FOR_PRODUCERS);
     }
 
     private static @Nullable SSLEngine configure(@Nullable SSLEngine engine, boolean client, boolean needCertificate) {

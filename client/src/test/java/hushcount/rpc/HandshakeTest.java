@@ -1,15 +1,15 @@
 package hushcount.rpc;
 
-import java.util.stream.IntStream;
-import hushcount.env.Urgency;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import hushcount.env.Urgency;
 import hushcount.rpc.HandshakeQueue.Stage;
 import java.nio.channels.ClosedChannelException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 

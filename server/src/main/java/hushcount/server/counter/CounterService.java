@@ -1,6 +1,5 @@
 package hushcount.server.counter;
 
-import java.util.function.BooleanSupplier;
 import hushcount.env.Environment;
 import hushcount.privacy.noise.Salts;
 import hushcount.server.admin.NodeReport.CounterCopy;
@@ -38,6 +37,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.ToLongFunction;
 
 /** A node's counters. They follow the view from the moment they are made. */

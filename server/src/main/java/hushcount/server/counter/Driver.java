@@ -1,6 +1,5 @@
 package hushcount.server.counter;
 
-import java.util.function.BooleanSupplier;
 import hushcount.env.Environment;
 import hushcount.env.Urgency;
 import hushcount.formats.Minutes;
@@ -24,6 +23,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 
 /** The thread on a release's path: it feeds the copies and closes their minutes, and never waits for a disk. */
 final class Driver implements AutoCloseable {

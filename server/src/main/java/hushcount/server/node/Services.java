@@ -1,6 +1,5 @@
 package hushcount.server.node;
 
-import java.nio.file.Files;
 import hushcount.env.Environment;
 import hushcount.server.admin.NodeRelease;
 import hushcount.server.admin.NodeReport;
@@ -45,6 +44,7 @@ import hushcount.server.view.View;
 import hushcount.server.view.Worker;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.PublicKey;
 import java.time.Duration;

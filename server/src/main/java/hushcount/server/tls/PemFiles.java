@@ -1,12 +1,5 @@
 package hushcount.server.tls;
 
-import java.security.spec.PKCS8EncodedKeySpec;
-import java.security.GeneralSecurityException;
-import java.security.KeyFactory;
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
-import java.util.Base64;
-import java.util.Optional;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.IOException;
@@ -16,8 +9,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
 import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
+import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.Base64;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.openssl.PEMKeyPair;
 import org.bouncycastle.openssl.PEMParser;
@@ -27,7 +27,8 @@ import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
 
 /** Keys and certificates as PEM files, written atomically and readable by their owner alone. */
 final class PemFiles {
-    private static final Pattern PKCS8 = Pattern.compile("-----BEGIN PRIVATE KEY-----([^-]+)-----END PRIVATE KEY-----\\s*");
+    private static final Pattern PKCS8 =
+            Pattern.compile("-----BEGIN PRIVATE KEY-----([^-]+)-----END PRIVATE KEY-----\\s*");
 
     private PemFiles() {}
 
@@ -43,7 +44,8 @@ final class PemFiles {
         try {
             return block.matches()
                     ? Optional.of(KeyFactory.getInstance("EC")
-                            .generatePrivate(new PKCS8EncodedKeySpec(Base64.getMimeDecoder().decode(block.group(1)))))
+                            .generatePrivate(new PKCS8EncodedKeySpec(
+                                    Base64.getMimeDecoder().decode(block.group(1)))))
                     : Optional.empty();
         } catch (GeneralSecurityException | IllegalArgumentException ofAnotherKind) {
             return Optional.empty();

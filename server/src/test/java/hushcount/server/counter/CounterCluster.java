@@ -1,6 +1,5 @@
 package hushcount.server.counter;
 
-import java.util.function.BooleanSupplier;
 import static hushcount.fixtures.Eventually.await;
 
 import hushcount.env.Environment;
@@ -47,6 +46,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -121,7 +121,7 @@ final class CounterCluster extends StagedViews implements AutoCloseable {
                 new DiskGuard(() -> withinReserve.contains(node) ? RESERVE_BYTES : Long.MAX_VALUE, RESERVE_BYTES),
                 id -> Optional.ofNullable(sharedFiles.get(node + "/" + id)),
                 leastJournalBytes,
- loadsWait,
+                loadsWait,
                 new PrometheusRegistry());
         running.put(node, new Running(service, copier));
     }

@@ -1,7 +1,5 @@
 package hushcount.server.counter;
 
-import hushcount.server.admin.NodeReport.CounterCopy;
-import java.util.concurrent.atomic.AtomicInteger;
 import static hushcount.fixtures.Eventually.await;
 import static hushcount.server.counter.CounterCluster.DAY;
 import static hushcount.server.counter.CounterCluster.MIDNIGHT;
@@ -10,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hushcount.privacy.Parameters;
+import hushcount.server.admin.NodeReport.CounterCopy;
 import hushcount.server.counter.file.DamageException;
 import hushcount.server.counter.query.KeyFilter;
 import hushcount.server.counter.query.UnavailableException;
@@ -32,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;

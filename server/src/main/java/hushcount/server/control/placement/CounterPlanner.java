@@ -95,7 +95,11 @@ public record CounterPlanner(ControllerState state, NodeReports nodeReports, Nod
             Placement placement = placements.get(shard);
             if (losesNothingByMoving(shard, placement.members())) {
                 Placement relieved = mover.relieve(placement, cargo(placement), pool.forecast()::staysShortOfMemory);
-                placements.set(shard, catchesUp ? relieved : mover.balance(relieved, cargo(placement)).orElse(relieved));
+                placements.set(
+                        shard,
+                        catchesUp
+                                ? relieved
+                                : mover.balance(relieved, cargo(placement)).orElse(relieved));
             } else {
                 placements.set(shard, replaceLaggard(shard, placement, mover));
             }

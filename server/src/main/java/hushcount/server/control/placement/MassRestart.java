@@ -25,7 +25,8 @@ final class MassRestart {
                         .filter(node -> reports.ledger(node, shard.id())
                                 .filter(copy -> !copy.ready())
                                 .isPresent()));
-        Stream<String> withCounterBehind = IntStream.range(0, topology.counters().size())
+        Stream<String> withCounterBehind = IntStream.range(
+                        0, topology.counters().size())
                 .boxed()
                 .flatMap(shard -> topology.counters().get(shard).members().stream()
                         .filter(node -> reports.counter(node, shard)

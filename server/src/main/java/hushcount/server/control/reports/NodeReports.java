@@ -1,6 +1,5 @@
 package hushcount.server.control.reports;
 
-import java.time.Duration;
 import hushcount.server.admin.DayRuns;
 import hushcount.server.admin.Impairment;
 import hushcount.server.admin.LedgerTrouble;
@@ -12,6 +11,7 @@ import hushcount.server.view.LedgerShard;
 import hushcount.server.view.Roster;
 import hushcount.server.view.Topology;
 import hushcount.server.view.View;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -75,11 +75,8 @@ public final class SnapshotFetcher {
             }
             arrived = false;
             files.noteFetching(true);
-            copying = Thread.ofPlatform()
-                    .daemon()
-                    .priority(Urgency.BULK.priority())
-                    .name("raft-" + groupId + "-fetch")
-                    .start(() -> fetch(offer, heldBytes));
+            copying = Urgency.BULK.daemons("raft-" + groupId + "-fetch").newThread(() -> fetch(offer, heldBytes));
+            copying.start();
         }
         return false;
     }

@@ -1,7 +1,7 @@
 package hushcount.server.raft.run;
 
-import hushcount.server.raft.gate.Gate;
 import hushcount.env.Environment;
+import hushcount.server.raft.gate.Gate;
 import hushcount.server.raft.link.GroupLink;
 import hushcount.server.raft.standing.Membership;
 import java.time.Duration;
@@ -60,13 +60,17 @@ public final class EarlyElection {
      * only a leader can tell how much of the log to replay. It tries again while the others' gates are still shut.
      */
     void standAfterRestart() {
-        long untilNanos = System.nanoTime() + parts.link().tuning().voteTimeout().toNanos();
+        long untilNanos =
+                System.nanoTime() + parts.link().tuning().voteTimeout().toNanos();
         standUntil(parts.gate().floorTerm(), untilNanos);
     }
 
     private void standUntil(long lastTerm, long untilNanos) {
         synchronized (division) {
-            if (!run.isUp() || run.term() > lastTerm || run.leaderHint().isPresent() || System.nanoTime() - untilNanos > 0) {
+            if (!run.isUp()
+                    || run.term() > lastTerm
+                    || run.leaderHint().isPresent()
+                    || System.nanoTime() - untilNanos > 0) {
                 return;
             }
             if (!run.members().isChanging() && division.getRaftConf().getPeer(division.getId()) != null) {

@@ -272,7 +272,12 @@ final class RatisInjector {
             synchronized (division) {
                 if (division.getInfo().isCandidate()) {
                     call(
-                            method(division, "changeToFollowerAndPersistMetadata", long.class, boolean.class, Object.class),
+                            method(
+                                    division,
+                                    "changeToFollowerAndPersistMetadata",
+                                    long.class,
+                                    boolean.class,
+                                    Object.class),
                             division,
                             division.getInfo().getCurrentTerm(),
                             false,

@@ -52,7 +52,8 @@ class LogFilesTest {
     @Test
     void theSegmentThatWasOpenIsReadOnlyOnce() throws IOException {
         Files.delete(segment.summaryFile());
-        Files.move(segment.file(), LogSegment.open(segment.file().getParent(), 0).file());
+        Files.move(
+                segment.file(), LogSegment.open(segment.file().getParent(), 0).file());
 
         assertThat(recover(SnapshotLabel.NONE, false)).isEqualTo(TermIndex.valueOf(1, 8));
         assertThat(SegmentSummary.of(segment)).isPresent();

@@ -1,9 +1,5 @@
 package hushcount.server.raft.run;
 
-import hushcount.server.raft.link.GroupLink;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.CompletableFuture;
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.server.peer.Peers;
@@ -11,8 +7,12 @@ import hushcount.server.raft.ReplicaStatus.Role;
 import hushcount.server.raft.Tuning;
 import hushcount.server.raft.host.Rig;
 import hushcount.server.raft.host.TestGroup;
+import hushcount.server.raft.link.GroupLink;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
