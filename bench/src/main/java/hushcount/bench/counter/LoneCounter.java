@@ -86,7 +86,7 @@ final class LoneCounter implements Peers, DeltaFeed, AutoCloseable {
                 DiskGuard.none(),
                 _ -> Optional.empty(),
                 Journal.USUAL_LEAST_BYTES,
- () -> false,
+                () -> false,
                 metrics);
     }
 

@@ -1,6 +1,5 @@
 package hushcount.cli.local;
 
-import hushcount.server.control.link.RosterKeeper;
 import hushcount.cli.api.Access;
 import hushcount.cli.api.Api;
 import hushcount.cli.api.Deadline;
@@ -12,6 +11,7 @@ import hushcount.cli.setup.PrivateFiles;
 import hushcount.client.HushcountClient;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.admin.Status;
+import hushcount.server.control.link.RosterKeeper;
 import hushcount.server.identity.Ceiling;
 import hushcount.server.identity.Genesis;
 import hushcount.server.identity.NodeAddress;
