@@ -11,6 +11,7 @@ import hushcount.cli.setup.PrivateFiles;
 import hushcount.client.HushcountClient;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.admin.Status;
+import hushcount.server.control.link.RosterKeeper;
 import hushcount.server.identity.Ceiling;
 import hushcount.server.identity.Genesis;
 import hushcount.server.identity.NodeAddress;
@@ -178,6 +179,9 @@ public final class LocalCluster implements AutoCloseable {
             } else {
                 directory.create(addresses(), settings, testClock, !tls, genesis -> genesis.countingLike(other));
                 directory.spendPermits();
+            }
+            for (NodeDirectory node : directory.nodes()) {
+                RosterKeeper.noteNeverRun(ClusterDirectory.readConfig(node.config()), node.roster());
             }
         }
 
