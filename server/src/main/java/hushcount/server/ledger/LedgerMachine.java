@@ -324,7 +324,8 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
             int kept = firstDayToSpare();
             boolean erases = state.files.days().stream().anyMatch(day -> day < kept);
             state.files.eraseBefore(kept);
-            UpkeepTurn.Step due = surroundings.isBusyWithLeads() ? state.files::workWithoutCheckpoints : state.files::work;
+            UpkeepTurn.Step due =
+                    surroundings.isBusyWithLeads() ? state.files::workWithoutCheckpoints : state.files::work;
             if (erases) {
                 surroundings.listenersDropped(shard);
             } else if (failedAudit != null) {

@@ -16,6 +16,6 @@ class CompiledFirstTest {
                         .matcher(Files.readString(Path.of("../bin/node.options")))
                         .results())
                 .isNotEmpty()
-                .allSatisfy(name -> assertThat(Class.forName(name.group(1))).isNotNull());
+                .allSatisfy(name -> assertThat(Class.forName(name.group(1))).isNotInterface());
     }
 }

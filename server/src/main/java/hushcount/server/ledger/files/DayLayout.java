@@ -142,8 +142,7 @@ record DayLayout(Calibration calibration, long firstRun, List<Run> runs, List<Sl
     long longestTail(HashRange part, long imageBytes, Limits limits) {
         long leastBytes = Ranges.share(limits.leastTailBytes() + runBytes(limits), part, range());
         // The slot whose turn has come has waited twice as long as the average one.
-        return Math.max(leastBytes, (long) (2 * imageBytes * wantedTailShare(limits)))
-                / usualEffectBytes();
+        return Math.max(leastBytes, (long) (2 * imageBytes * wantedTailShare(limits))) / usualEffectBytes();
     }
 
     DayLayout withRun(Run run) {

@@ -26,7 +26,14 @@ public record Limits(
     }
 
     public Limits(int runBytes, long leastTailBytes, long slotBytes, int mostRuns, int tailFactor) {
-        this(runBytes, leastTailBytes, slotBytes, mostRuns, tailFactor, Double.POSITIVE_INFINITY, Double.POSITIVE_INFINITY);
+        this(
+                runBytes,
+                leastTailBytes,
+                slotBytes,
+                mostRuns,
+                tailFactor,
+                Double.POSITIVE_INFINITY,
+                Double.POSITIVE_INFINITY);
     }
 
     public Limits {
