@@ -75,6 +75,7 @@ public final class LocalCluster implements AutoCloseable {
         private @Nullable Ceiling ceiling;
         private @Nullable Instant testClock;
         private @Nullable Genesis original;
+        private boolean neverGrowing;
         private boolean tls;
         private List<String> javaOptions = List.of();
         private Duration patience = Duration.ofMinutes(2);
@@ -122,6 +123,12 @@ public final class LocalCluster implements AutoCloseable {
         /** It can exchange closed days with that cluster, and like one that replaces a lost cluster, plans no day until it is told to begin. */
         public Builder standingInFor(Genesis other) {
             original = other;
+            return this;
+        }
+
+        /** No node will be added to it. */
+        public Builder neverGrowing() {
+            neverGrowing = true;
             return this;
         }
 
@@ -174,7 +181,12 @@ public final class LocalCluster implements AutoCloseable {
         private void create(ClusterDirectory directory) throws IOException {
             Genesis other = original;
             if (other == null) {
-                directory.create(addresses(), settings, ceiling, testClock, !tls);
+                directory.create(
+                        addresses(),
+                        settings,
+                        testClock,
+                        !tls,
+                        genesis -> (neverGrowing ? genesis.neverGrowing() : genesis).under(ceiling));
             } else {
                 directory.create(addresses(), settings, testClock, !tls, genesis -> genesis.countingLike(other));
                 directory.spendPermits();

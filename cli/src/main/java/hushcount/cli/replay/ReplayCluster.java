@@ -45,7 +45,7 @@ final class ReplayCluster implements AutoCloseable {
     /** @param awaitsCatalogue whether to start just before the first day's plan is frozen, so that a catalogue can be stored for it */
     ReplayCluster(Settings settings, int firstDay, long events, boolean awaitsCatalogue) throws IOException {
         this(
-                LocalCluster.temporary(),
+                LocalCluster.temporary().neverGrowing(),
                 settings,
                 0,
                 Minutes.firstOf(firstDay) - (awaitsCatalogue ? MINUTES_BEFORE_FREEZE : 0),

@@ -92,17 +92,17 @@ public record Genesis(
 
     /** The same with another cluster's hash of keys and its first counter shards, so that either can take the other's closed days. */
     public Genesis countingLike(Genesis other) {
+        return counting(other.countKey, other.counterShards);
+    }
+
+    /** The same with no counter shards to spare for added nodes. Each shard syncs every minute, whatever its events. */
+    public Genesis neverGrowing() {
+        return counting(countKey, counterShardsToBalance(nodes.size()));
+    }
+
+    private Genesis counting(HashKey key, int shards) {
         return new Genesis(
-                clusterId,
-                listenerKey,
-                eventKey,
-                other.countKey,
-                other.counterShards,
-                nodes,
-                settings,
-                tokens,
-                testClockMillis,
-                ceiling);
+                clusterId, listenerKey, eventKey, key, shards, nodes, settings, tokens, testClockMillis, ceiling);
     }
 
     public static Genesis create(
