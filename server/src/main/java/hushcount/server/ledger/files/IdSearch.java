@@ -13,8 +13,11 @@ final class IdSearch {
 
     private final IdQueries queries;
     private final int[] indexes;
-    /** A query's index plus one, or zero. */
+    /** A place in {@link #indexes} plus one, or zero. Equal queries share a cell, or each would have to pass all the others. */
     private final int[] cells;
+
+    /** By place, that of an earlier equal query plus one, or zero. */
+    private final int[] equals;
 
     /** Kept from one filter to the next, since it takes up to 8 KiB. */
     private final BitSet fingerprints = new BitSet(0);
@@ -29,12 +32,12 @@ final class IdSearch {
         this.cells = new int[Math.max(LEAST_CELLS, Integer.highestOneBit(indexes.length) * CELLS_A_QUERY)];
         this.shift = Long.numberOfLeadingZeros(cells.length - 1L);
         this.uncounted = indexes.length;
-        for (int index : indexes) {
-            int cell = cellOf(queries.listenerHashes[index], queries.ids[index]);
-            while (cells[cell] != 0) {
-                cell = (cell + 1) & (cells.length - 1);
-            }
-            cells[cell] = index + 1;
+        this.equals = new int[indexes.length];
+        for (int place = 0; place < indexes.length; place++) {
+            int index = indexes[place];
+            int cell = find(queries.listenerHashes[index], queries.listenerTags[index], queries.ids[index]);
+            equals[place] = cells[cell];
+            cells[cell] = place + 1;
         }
     }
 
@@ -73,16 +76,27 @@ final class IdSearch {
     }
 
     void offer(long listenerHash, int listenerTag, long id, int mark) {
-        for (int cell = cellOf(listenerHash, id); cells[cell] != 0; cell = (cell + 1) & (cells.length - 1)) {
-            int index = cells[cell] - 1;
-            if (queries.ids[index] == id
-                    && queries.listenerHashes[index] == listenerHash
-                    && queries.listenerTags[index] == listenerTag
-                    && isOpen(index)) {
+        for (int entry = cells[find(listenerHash, listenerTag, id)]; entry != 0; entry = equals[entry - 1]) {
+            int index = indexes[entry - 1];
+            if (isOpen(index)) {
                 queries.marks[index] = mark;
                 uncounted -= Effects.isCounted(mark) ? 1 : 0;
             }
         }
+    }
+
+    /** The cell of the queries for that id, which is empty if there are none. */
+    private int find(long listenerHash, int listenerTag, long id) {
+        int cell = cellOf(listenerHash, id);
+        for (; cells[cell] != 0; cell = (cell + 1) & (cells.length - 1)) {
+            int index = indexes[cells[cell] - 1];
+            if (queries.ids[index] == id
+                    && queries.listenerHashes[index] == listenerHash
+                    && queries.listenerTags[index] == listenerTag) {
+                break;
+            }
+        }
+        return cell;
     }
 
     private boolean isOpen(int index) {
