@@ -21,7 +21,8 @@ class IdSearchTest {
         }
         int otherListener = queries.add(7, 2, 42);
         int otherId = queries.add(7, 1, 43);
-        IdSearch search = new IdSearch(queries, IntStream.range(0, queries.size()).toArray());
+        IdSearch search =
+                new IdSearch(queries, IntStream.range(0, queries.size()).toArray());
 
         search.offer(7, 1, 42, COUNTED);
 
