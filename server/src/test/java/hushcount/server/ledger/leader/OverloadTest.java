@@ -179,6 +179,17 @@ class OverloadTest {
         assertThat(hasNeededRelief).isTrue();
     }
 
+    @Test
+    void aLeaderThatIsIdleBetweenOneCallersSlowAnswersIsNotStrained() {
+        for (int request = 0; request < 3; request++) {
+            var _ = proposer.submit(BATCHES.getFirst());
+            run(0.9, 0, 0);
+            judge(BATCHES.getFirst().size());
+        }
+
+        assertThat(proposer.isStrained()).isFalse();
+    }
+
     private static EventBatch batchOf(int events) {
         return Fixtures.batch(IntStream.range(0, events)
                 .mapToObj(user -> new Event(events + user, user, T0, "track"))
