@@ -42,6 +42,7 @@ final class Courier {
     private final LongSupplier clockMillis;
     private final RouteKeeper routes;
     private final Stamper stamper;
+    private final Gathering gathering;
     private final Map<Node, Long> heldSinceMillis = new HashMap<>();
     private long probedMillis;
     private String lastProblem = "no answer yet";
@@ -53,13 +54,15 @@ final class Courier {
             Executor inbox,
             LongSupplier clockMillis,
             RouteKeeper routes,
-            Stamper stamper) {
+            Stamper stamper,
+            Gathering gathering) {
         this.doors = doors;
         this.detours = detours;
         this.inbox = inbox;
         this.clockMillis = clockMillis;
         this.routes = routes;
         this.stamper = stamper;
+        this.gathering = gathering;
     }
 
     String lastProblem() {
@@ -169,6 +172,9 @@ final class Courier {
         attempt.turnedAway = outcome instanceof Ingest.StaleRoute || outcome instanceof Ingest.Fenced;
         if (outcome instanceof Ingest.Judged judged) {
             if (judged.verdicts().size() == attempt.batch.count()) {
+                if (!lane.waiting().isEmpty()) {
+                    gathering.begin(attempt.batch.count(), attempt.sentMillis, now);
+                }
                 lane.finish(attempt, judged.verdicts(), now);
                 if (lane.shard().id() == shardOfLastProblem) {
                     lastProblem = "the cluster gives verdicts, but more slowly than events come";

@@ -34,7 +34,8 @@ final class Dispatcher {
     private final Receipts receipts;
     private final FieldCheck fieldCheck;
     private final Lanes lanes;
-    private final Pacer pacer;
+    private final Pacer pacer = new Pacer();
+    private final Gathering gathering;
     private final Doors doors;
     private final Detours detours;
     private final Courier courier;
@@ -52,7 +53,8 @@ final class Dispatcher {
             Limits limits,
             long producer,
             Executor inbox,
-            LongSupplier clockMillis) {
+            LongSupplier clockMillis,
+            LongSupplier wallMillis) {
         this.clockMillis = clockMillis;
         deadlineMillis = millisOf(limits.deadline());
         stuckAfterMillis = millisOf(limits.stuckAfter());
@@ -62,10 +64,11 @@ final class Dispatcher {
         Stamper stamper = new Stamper(producer);
         doors = new Doors(transport, inbox, clockMillis, producer);
         detours = new Detours(doors::ingest, node -> new Door(transport, inbox, clockMillis, node), inbox, clockMillis);
-        courier = new Courier(doors, detours, inbox, clockMillis, routes, stamper);
+        gathering = new Gathering(wallMillis);
+        courier = new Courier(doors, detours, inbox, clockMillis, routes, stamper, gathering);
         fieldCheck = new FieldCheck(transport, inbox, routes, stuckAfterMillis);
         lanes = new Lanes(shards, stamper, fieldCheck);
-        pacer = new Pacer(doors.follow(route));
+        findWays(route);
     }
 
     private static long millisOf(@Nullable Duration limit) {
@@ -88,6 +91,10 @@ final class Dispatcher {
 
     void accept(Submission submission, EventBuffer.Contents contents) {
         followRoute();
+        if (isIdle()) {
+            gathering.end();
+        }
+        gathering.noteArrival(submission.sentMillis);
         unfinished.add(submission);
         pace.accepted(submission.verdicts.size());
         var unused = submission.result.whenComplete((verdicts, failure) -> unfinished.remove(submission));
@@ -121,7 +128,8 @@ final class Dispatcher {
     }
 
     private void scan(long now) {
-        nextScanMillis = now + lanes.all().length / LANES_SCANNED_PER_MILLI;
+        gathering.follow(now);
+        nextScanMillis = Math.min(now + lanes.all().length / LANES_SCANNED_PER_MILLI, gathering.nextDepartureMillis());
         watchOldest(now);
         // A caller that takes retry from a stuck shard has no use for waiting, and nobody's events should expire for
         // it.
@@ -140,7 +148,7 @@ final class Dispatcher {
             } else if (lane.isReady(now) && (lane.backoff().failures() > 0 || lane.hasBacklog())) {
                 // A shard in trouble or with a backlog travels alone, so that the others' answers do not wait for it.
                 courier.sendAlone(lane, now);
-            } else if (lane.isReady(now)) {
+            } else if (lane.isReady(now) && gathering.isOver(lane.waiting(), now)) {
                 ready.computeIfAbsent(doors.entranceOf(lane.leader()), node -> new ArrayList<>())
                         .add(lane);
             }
@@ -154,15 +162,13 @@ final class Dispatcher {
 
     /** How long to sleep before the next step, unless idle. */
     long nextSleepMillis() {
-        return pace.nextSleepMillis();
+        return pace.nextSleepMillis(gathering.nextDepartureMillis() - clockMillis.getAsLong());
     }
 
     /** For when no more events can come until some have verdicts. */
     void stopGathering() {
         pace.hurry();
-        for (ShardLane lane : lanes.all()) {
-            lane.stopGathering();
-        }
+        gathering.end();
     }
 
     /** Ends every submission: with the failure, or else with {@code retry} for what has no verdict. */
@@ -177,8 +183,14 @@ final class Dispatcher {
             shards = routes.shards();
             receipts.withdrawIfWrittenOff(unfinished, earlier, shards.route());
             lanes.follow(shards);
-            pacer.setNodes(doors.follow(shards.route()));
+            findWays(shards.route());
         }
+    }
+
+    private void findWays(RouteTable route) {
+        int places = doors.follow(route);
+        pacer.setNodes(places);
+        gathering.setWays(places, !route.cells().isEmpty());
     }
 
     String reasonForWaiting() {

@@ -40,7 +40,7 @@ public final class IngestEngine implements AutoCloseable {
         startNanos = env.nanoTime();
         posted = new Signal(env);
         dispatcher =
-                new Dispatcher(transport, route, limits, env.secureRandom().nextLong(), this::post, this::nowMillis);
+                new Dispatcher(transport, route, limits, env.secureRandom().nextLong(), this::post, this::nowMillis, env::currentTimeMillis);
         deliveries = new Deliveries(env);
         blocks = new BlockPool(route.hasher());
         memoryBytes = limits.memoryBytes();

@@ -17,8 +17,8 @@ final class Pacer {
     private long burstMicros;
     private long spentThroughMicros = Long.MIN_VALUE;
 
-    Pacer(int nodes) {
-        setNodes(nodes);
+    static boolean reachesAllWithin(int nodes, long millis) {
+        return nodes * MOST_MICROS_PER_REQUEST <= millis * 1000;
     }
 
     void setNodes(int nodes) {

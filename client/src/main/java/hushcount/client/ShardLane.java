@@ -49,7 +49,6 @@ final class ShardLane {
     private final Stamper stamper;
     private final RunQueue waiting = new RunQueue();
     private final Window window = new Window();
-    private final Gathering gathering = new Gathering();
     private final Backoff backoff = new Backoff();
     private final StallWatch stall = new StallWatch();
     private final Headway headway = new Headway();
@@ -108,8 +107,7 @@ final class ShardLane {
     boolean isReady(long now) {
         return attempt == null
                 && hasEventsToSend()
-                && backoff.isOver(now)
-                && (gathering.isOver(now, waiting.bytes()) || hasBacklog());
+                && backoff.isOver(now);
     }
 
     /** Whether the next try is large, and waiting would not make it any larger. */
@@ -121,14 +119,9 @@ final class ShardLane {
         return attempt != null && now - attempt.sentMillis >= backoff.patienceMillis();
     }
 
-    void stopGathering() {
-        gathering.end();
-    }
-
     /** Each event must have the lane's fields. */
     void add(PendingRun pending) {
         waiting.addLast(pending);
-        gathering.noteArrival(pending.owner.sentMillis);
     }
 
     /** Whether the lane can go on under a newer route. */
@@ -155,9 +148,6 @@ final class ShardLane {
     /** Events marked {@code retry} go to the back, where a listener that is being shed holds up nobody. */
     void finish(Attempt finished, Verdicts verdicts, long now) {
         attempt = null;
-        if (!waiting.isEmpty()) {
-            gathering.begin(finished.batch.count(), finished.sentMillis, now);
-        }
         finished.batch.judge(verdicts, waiting::addLast);
         if (verdicts.count(Verdict.RETRY) < verdicts.size()) {
             window.judged(finished.batch.count(), now - finished.sentMillis);

@@ -1,5 +1,7 @@
 package hushcount.client;
 
+import hushcount.wire.Bounds;
+
 /**
  * How long a busy engine sleeps between steps. It does not wake for each message, since waking costs as much as hundreds
  * of events. Under a heavy stream, whose batches gather for longer anyway, it wakes less often still.
@@ -14,6 +16,7 @@ final class StepPace {
 
     private long events;
     private int heavySteps;
+    private long sleepMillis = USUAL_MILLIS;
 
     void accepted(int count) {
         events += count;
@@ -25,14 +28,10 @@ final class StepPace {
     }
 
     /** Call it once a step. */
-    long nextSleepMillis() {
-        heavySteps =
-                events >= STREAM_EVENTS_PER_MILLI * sleepMillis() ? Math.min(heavySteps + 1, STEPS_OF_A_STREAM) : 0;
+    long nextSleepMillis(long untilDueMillis) {
+        heavySteps = events >= STREAM_EVENTS_PER_MILLI * sleepMillis ? Math.min(heavySteps + 1, STEPS_OF_A_STREAM) : 0;
         events = 0;
-        return sleepMillis();
-    }
-
-    private long sleepMillis() {
-        return heavySteps == STEPS_OF_A_STREAM ? STREAMING_MILLIS : USUAL_MILLIS;
+        sleepMillis = Bounds.clamp(untilDueMillis, 1, heavySteps == STEPS_OF_A_STREAM ? STREAMING_MILLIS : USUAL_MILLIS);
+        return sleepMillis;
     }
 }

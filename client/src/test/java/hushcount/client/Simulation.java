@@ -67,7 +67,7 @@ final class Simulation implements Transport {
                 .toList();
         ledgers = new FakeLedgers(nodes, shardCount);
         dispatcher =
-                new Dispatcher(this, ledgers.route(), new Limits(1, deadline, stuckAfter), seed, inbox::add, () -> now);
+                new Dispatcher(this, ledgers.route(), new Limits(1, deadline, stuckAfter), seed, inbox::add, () -> now, () -> now);
     }
 
     void formCells(int size) {

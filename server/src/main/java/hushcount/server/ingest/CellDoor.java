@@ -13,18 +13,12 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
-import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 
 /** This node as a door of its cell: it takes {@link Envelope}s, and gathers the replies to their letters. */
 final class CellDoor {
-    /** A round is longer in a larger cell, so that a door sends at most 170 messages a second. */
-    private static final Duration ROUND_PER_NODE = Duration.ofMillis(6);
-
-    private static final Duration LONGEST_ROUND = Duration.ofMillis(250);
-
-    /** Beyond a round, about the longest that a leader takes if all is well. */
-    private static final Duration FOR_VERDICTS = Duration.ofMillis(300);
+    /** About the longest that a leader takes if all is well. The others' replies still come before their producers' next round. */
+    private static final Duration FOR_VERDICTS = Duration.ofMillis(200);
 
     /** With a ticket, the sender waits this long for any news, so that a stuck shard keeps nobody busy asking. */
     private static final Duration FOR_NEWS = Duration.ofSeconds(5);
@@ -58,14 +52,12 @@ final class CellDoor {
     }
 
     private final Environment env;
-    private final IntSupplier cellSize;
     private final Forwarder forwarder;
     private final Map<Ticket, Pending> pending = new ConcurrentHashMap<>();
 
-    CellDoor(Environment env, Peers peers, RpcHandler ledger, IntSupplier cellSize) {
+    CellDoor(Environment env, Peers peers, RpcHandler ledger) {
         this.env = env;
-        this.cellSize = cellSize;
-        forwarder = new Forwarder(env, peers, ledger, this::round);
+        forwarder = new Forwarder(env, peers, ledger);
     }
 
     /**
@@ -83,7 +75,8 @@ final class CellDoor {
         CompletableFuture<?> news = envelope.ticket() == 0
                 ? CompletableFuture.completedFuture(true)
                 : env.within(FOR_NEWS, delivery.news(), true);
-        return news.thenCompose(_ -> env.within(round().plus(FOR_VERDICTS), delivery.whole.copy(), null))
+        Duration patience = envelope.ticket() == 0 ? forwarder.untilRound().plus(FOR_VERDICTS) : FOR_VERDICTS;
+        return news.thenCompose(_ -> env.within(patience, delivery.whole.copy(), null))
                 .thenApply(_ -> {
                     List<Reply> replies = delivery.takeReplies();
                     told.accept(replies.stream()
@@ -117,10 +110,5 @@ final class CellDoor {
         Ticket ticket = new Ticket(sender, env.random().nextLong() | 1);
         pending.put(ticket, new Pending(delivery, env.schedule(TICKET_LIFE, () -> pending.remove(ticket))));
         return ticket.number();
-    }
-
-    private Duration round() {
-        Duration round = ROUND_PER_NODE.multipliedBy(cellSize.getAsInt());
-        return round.compareTo(LONGEST_ROUND) < 0 ? round : LONGEST_ROUND;
     }
 }

@@ -1,5 +1,6 @@
 package hushcount.server.ingest;
 
+import hushcount.env.Beat;
 import hushcount.env.Environment;
 import hushcount.rpc.RpcException;
 import hushcount.rpc.RpcHandler;
@@ -22,14 +23,22 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
  * The second hop of producers' letters. All that a door has for one node travels in one message a round, and a node that
  * does not answer gets no more than a few. So a node's messages do not grow with the producers, nor with its own trouble.
+ *
+ * <p>Rounds come just before a {@link Beat}, so a leader gets the messages of all doors together, and logs them at once. A door whose
+ * envelopes do not overlap has nothing to merge, and passes each on as it comes.
  */
 final class Forwarder {
+    /** For the way to the leaders. */
+    private static final long LEAD_MILLIS = 15;
+
+    /** Several of the producers' rounds, so that it outlasts the rest between them. */
+    private static final Duration CROWDED_TIME = Duration.ofSeconds(2);
+
     private static final int MOST_UNANSWERED = 4;
     private static final int FULL_MESSAGE_BYTES = 2 << 20;
     private static final int LONGEST_TIMEOUT_MILLIS = 10_000;
@@ -47,18 +56,16 @@ final class Forwarder {
     private final Environment env;
     private final Peers peers;
     private final RpcHandler ledger;
-    private final Supplier<Duration> round;
     private final AtomicLong heldBytes = new AtomicLong();
     private final Map<String, Line> lines = new LinkedHashMap<>();
-    private long nextRoundNanos;
+    private long crowdedUntilNanos;
     private boolean roundIsSet;
 
-    Forwarder(Environment env, Peers peers, RpcHandler ledger, Supplier<Duration> round) {
+    Forwarder(Environment env, Peers peers, RpcHandler ledger) {
         this.env = env;
         this.peers = peers;
         this.ledger = ledger;
-        this.round = round;
-        nextRoundNanos = env.nanoTime();
+        crowdedUntilNanos = env.nanoTime();
         peers.register(PeerMethod.FORWARDED_INGEST, this::receive);
     }
 
@@ -73,6 +80,7 @@ final class Forwarder {
         if (heldBytes.get() > new HeapShares(env.maxHeapBytes()).forwardedRequests()) {
             throw new IOException(peers.self() + " has too many events to pass on");
         }
+        noteEnvelope();
         List<CompletableFuture<byte[]>> answers = new ArrayList<>();
         for (Letter letter : letters) {
             long bytes = (long) letter.request().size() + LETTER_BYTES;
@@ -82,8 +90,23 @@ final class Forwarder {
                     : enqueue(letter);
             answers.add(answer.whenComplete((_, _) -> heldBytes.addAndGet(-bytes)));
         }
-        setRound();
+        setRound(untilRound());
         return answers;
+    }
+
+    /** How long a letter that comes now waits here. */
+    synchronized Duration untilRound() {
+        return env.nanoTime() - crowdedUntilNanos < 0 ? untilBeat() : Duration.ZERO;
+    }
+
+    private Duration untilBeat() {
+        return Duration.ofMillis(Beat.untilNextMillis(env.currentTimeMillis() + LEAD_MILLIS));
+    }
+
+    private synchronized void noteEnvelope() {
+        if (heldBytes.get() > 0) {
+            crowdedUntilNanos = env.nanoTime() + CROWDED_TIME.toNanos();
+        }
     }
 
     private synchronized CompletableFuture<byte[]> enqueue(Letter letter) {
@@ -93,11 +116,11 @@ final class Forwarder {
         return waiting.answer();
     }
 
-    private synchronized void setRound() {
+    /** On the alarms' own thread, since a light one would wait behind all other work on a busy core. */
+    private synchronized void setRound(Duration delay) {
         if (!roundIsSet && lines.values().stream().anyMatch(line -> !line.waiting.isEmpty())) {
             roundIsSet = true;
-            env.after(Duration.ofNanos(Math.max(0, nextRoundNanos - env.nanoTime())))
-                    .execute(this::runRound);
+            env.schedule(delay, this::runRound);
         }
     }
 
@@ -106,12 +129,11 @@ final class Forwarder {
         long now = env.nanoTime();
         synchronized (this) {
             roundIsSet = false;
-            nextRoundNanos = now + round.get().toNanos();
             lines.forEach((node, line) -> plan(node, line, now, work));
             lines.values().removeIf(line -> line.waiting.isEmpty() && line.unanswered == 0);
         }
         work.forEach(Runnable::run);
-        setRound();
+        setRound(untilBeat());
     }
 
     private void plan(String node, Line line, long now, List<Runnable> work) {

@@ -44,7 +44,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
-import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -78,6 +77,7 @@ public final class IngestService implements AutoCloseable {
     private final CellDoor door;
     private final VerdictTotals totals;
     private final Bookmarks bookmarks;
+    private final FoundTokens tokens = new FoundTokens();
     private final Counter events;
     private final Counter eventsBySource;
 
@@ -91,7 +91,6 @@ public final class IngestService implements AutoCloseable {
             ClusterView views,
             Peers peers,
             RpcHandler ledger,
-            IntSupplier cellSize,
             PrometheusRegistry registry)
             throws IOException {
         this.env = env;
@@ -99,7 +98,7 @@ public final class IngestService implements AutoCloseable {
         this.views = views;
         this.peers = peers;
         this.ledger = ledger;
-        door = new CellDoor(env, peers, ledger, cellSize);
+        door = new CellDoor(env, peers, ledger);
         // The node that took them over HTTP counts these verdicts.
         peers.register(PeerMethod.ENVELOPE, envelope -> door.handle("", envelope, _ -> {}));
         totals = new VerdictTotals(
@@ -143,8 +142,7 @@ public final class IngestService implements AutoCloseable {
         if (greeting.run() != null && !greeting.run().equals(view.run())) {
             throw new Refusal(503, "Another run of this cluster has named this node.");
         }
-        return view.topology()
-                .token(greeting.token())
+        return tokens.find(view.topology().tokens(), greeting.token())
                 .filter(token -> token.role() == Role.INGEST && TokenExpiry.works(token, views.realTime(env)));
     }
 

@@ -173,7 +173,6 @@ public final class Services implements AutoCloseable {
                     link,
                     anyCell,
                     ledger::ingest,
-                    () -> rosters.cells().sizeOf(self),
                     metrics));
             controller.beforeJoining(ingest.bookmarks()::catchUpToJoin);
             running.keep(new Worker(env, "bookmarks", this::keepBookmarksUp)).start();

@@ -72,11 +72,6 @@ public final class Cells {
         return roster.cells().get(cell);
     }
 
-    /** Of a node's own cell; 0 if it has none. */
-    public int sizeOf(String node) {
-        return cellOf(node) == NONE ? 0 : members(cellOf(node)).size();
-    }
-
     public int cellOf(String node) {
         return seatOf(node).cell();
     }

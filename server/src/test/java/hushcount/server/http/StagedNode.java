@@ -136,7 +136,6 @@ final class StagedNode implements AutoCloseable {
                 controller,
                 new FalliblePeers(),
                 this::judge,
-                () -> 1,
                 registry);
         producers = new ProducerPort(config, address.host(), tls, ingest);
         api = new HttpApi(

@@ -56,7 +56,7 @@ class CellDoorTest {
     }
 
     private CellDoor node(String id) {
-        return new CellDoor(Environment.SYSTEM, network.join(id), request -> judge(id, request), () -> 3);
+        return new CellDoor(Environment.SYSTEM, network.join(id), request -> judge(id, request));
     }
 
     private CompletableFuture<byte[]> judge(String node, byte[] request) {
