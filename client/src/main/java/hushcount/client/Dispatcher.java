@@ -129,7 +129,7 @@ final class Dispatcher {
 
     private void scan(long now) {
         gathering.follow(now);
-        nextScanMillis = Math.min(now + lanes.all().length / LANES_SCANNED_PER_MILLI, gathering.nextDepartureMillis());
+        nextScanMillis = Math.min(now + lanes.all().length / LANES_SCANNED_PER_MILLI, gathering.nextTurnMillis());
         watchOldest(now);
         // A caller that takes retry from a stuck shard has no use for waiting, and nobody's events should expire for
         // it.
@@ -162,7 +162,8 @@ final class Dispatcher {
 
     /** How long to sleep before the next step, unless idle. */
     long nextSleepMillis() {
-        return pace.nextSleepMillis(gathering.nextDepartureMillis() - clockMillis.getAsLong());
+        long now = clockMillis.getAsLong();
+        return pace.nextSleepMillis(gathering.nextTurnMillis() - now, gathering.holdsLong(now));
     }
 
     /** For when no more events can come until some have verdicts. */

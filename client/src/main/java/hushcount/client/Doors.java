@@ -17,11 +17,21 @@ final class Doors {
     /** About 500 events. Passing them on costs a door more than a message of their own costs the node; see journal/cells.md. */
     private static final int DIRECT_BYTES = 24 << 10;
 
+    /**
+     * Passing on so many bytes costs about as much as a handshake. After a short stall every producer has one large request for
+     * the node, and hundreds of handshakes would stall it again.
+     */
+    private static final long BYTES_WORTH_CONNECTING = 256 << 10;
+
     private final Transport transport;
     private final Executor inbox;
     private final LongSupplier clockMillis;
     private final long producer;
     private final Map<Node, Door> byNode = new HashMap<>();
+
+    /** The bytes of each node's large requests in a row, until they are worth connecting. */
+    private final Map<Node, Long> largeBytes = new HashMap<>();
+
     private List<Door> doors = List.of();
 
     Doors(Transport transport, Executor inbox, LongSupplier clockMillis, long producer) {
@@ -47,6 +57,7 @@ final class Doors {
             cell.forEach(node -> byNode.put(node, door));
         }
         left.forEach(Door::abandonLetters);
+        largeBytes.keySet().retainAll(byNode.keySet());
         return doors.size()
                 + (int) route.nodes().stream()
                         .filter(node -> !byNode.containsKey(node))
@@ -66,9 +77,17 @@ final class Doors {
     /** As {@link Transport#ingest}, but it may wait for the next {@link #flush}, and fail with {@link Door.Lost}. */
     CompletableFuture<byte[]> ingest(Node node, Payload request, Duration timeout) {
         Door door = byNode.get(node);
-        return door == null || request.size() >= DIRECT_BYTES
+        return door == null || bypassesDoor(node, request.size())
                 ? transport.ingest(node, request, timeout)
                 : door.post(node, request, timeout);
+    }
+
+    private boolean bypassesDoor(Node node, int bytes) {
+        if (bytes < DIRECT_BYTES) {
+            largeBytes.computeIfPresent(node, (same, sent) -> sent >= BYTES_WORTH_CONNECTING ? sent : null);
+            return false;
+        }
+        return largeBytes.merge(node, (long) bytes, Long::sum) >= BYTES_WORTH_CONNECTING;
     }
 
     void flush(long now) {

@@ -27,11 +27,16 @@ final class StepPace {
         heavySteps = 0;
     }
 
-    /** Call it once a step. */
-    long nextSleepMillis(long untilDueMillis) {
+    /**
+     * Call it once a step.
+     *
+     * @param isUnhurried whether events are held for so long anyway that a slower pace adds little
+     */
+    long nextSleepMillis(long untilDueMillis, boolean isUnhurried) {
         heavySteps = events >= STREAM_EVENTS_PER_MILLI * sleepMillis ? Math.min(heavySteps + 1, STEPS_OF_A_STREAM) : 0;
         events = 0;
-        sleepMillis = Bounds.clamp(untilDueMillis, 1, heavySteps == STEPS_OF_A_STREAM ? STREAMING_MILLIS : USUAL_MILLIS);
+        boolean isStream = isUnhurried || heavySteps == STEPS_OF_A_STREAM;
+        sleepMillis = Bounds.clamp(untilDueMillis, 1, isStream ? STREAMING_MILLIS : USUAL_MILLIS);
         return sleepMillis;
     }
 }

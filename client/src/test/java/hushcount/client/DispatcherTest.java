@@ -262,13 +262,19 @@ class DispatcherTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"48, 144, 1, 5, 300", "800, 1600, 25, 5, 450"})
+    @CsvSource({"3, 6, 1, 7, 230", "48, 144, 1, 4, 420", "800, 1600, 25, 4, 450"})
     void aBusyClientSendsEachNodeOrCellFewRequests(
             int nodes, int shards, int cellSize, int mostPerSecond, int longestWaitMillis) {
         Simulation sim = new Simulation(1, nodes, shards, null);
         if (cellSize > 1) {
             sim.formCells(cellSize);
         }
+        sim.logsOnTheBeat = true;
+        for (int millis = 0; millis < 1000; millis += 5) {
+            sim.send(37);
+            sim.run(5);
+        }
+        int before = sim.requests + sim.doors.size();
         List<Long> waits = new ArrayList<>();
         for (int millis = 0; millis < 5000; millis += 5) {
             Submission submission = sim.send(37);
@@ -276,7 +282,7 @@ class DispatcherTest {
             sim.run(5);
         }
 
-        assertThat(sim.requests + sim.doors.size()).isLessThan(nodes / cellSize * mostPerSecond * 5);
+        assertThat(sim.requests + sim.doors.size() - before).isLessThan(nodes / cellSize * mostPerSecond * 5);
         assertThat(waits).hasSizeGreaterThan((5000 - longestWaitMillis) / 5).allMatch(wait -> wait < longestWaitMillis);
     }
 

@@ -28,19 +28,43 @@ class DoorTest {
 
     @Test
     void aHeavyLoadGoesStraightToItsLeaderAndALightOneThroughTheDoorsAgain() {
-        EventBuffer heavy = sim.buffer(false, "track", "region");
-        for (int event = 0; event < 1200; event++) {
-            heavy.set(EventBuffer.EVENT_ID, "heavy" + event).set(EventBuffer.USER, "u");
-            heavy.set(2, "t").set(3, "US").add(1_772_000_000_000L + event * 60_000L);
-        }
-        sim.await(sim.send(heavy));
+        sim.await(sendToOneShard(0, 12_000));
+
         assertThat(sim.doors).isEmpty();
         assertThat(sim.requests).isOne();
 
         sim.await(sim.send(2000));
+
         assertThat(sim.doors).hasSize(4);
         assertThat(sim.requests).isOne();
-        assertThat(sim.ledgers.counted).hasSize(3200);
+
+        sim.await(sendToOneShard(12_000, 1200));
+
+        assertThat(sim.requests).as("the connection is open by now").isEqualTo(2);
+        assertThat(sim.ledgers.counted).hasSize(15_200);
+    }
+
+    @Test
+    void theBacklogOfAShortStallOpensNoConnectionButALastingOneDoes() {
+        for (int stall = 0; stall < 20; stall++) {
+            sim.await(sendToOneShard(1200 * stall, 1200));
+            sim.await(sim.send(2000));
+        }
+        assertThat(sim.requests).isZero();
+
+        for (int round = 20; round < 40; round++) {
+            sim.await(sendToOneShard(1200 * round, 1200));
+        }
+        assertThat(sim.requests).isGreaterThanOrEqualTo(10);
+    }
+
+    private Submission sendToOneShard(int first, int events) {
+        EventBuffer heavy = sim.buffer(false, "track", "region");
+        for (int event = first; event < first + events; event++) {
+            heavy.set(EventBuffer.EVENT_ID, "heavy" + event).set(EventBuffer.USER, "u");
+            heavy.set(2, "t").set(3, "US").add(1_772_000_000_000L + event * 60_000L);
+        }
+        return sim.send(heavy);
     }
 
     @Test
