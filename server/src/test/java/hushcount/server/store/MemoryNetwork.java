@@ -17,6 +17,7 @@ import java.util.function.Consumer;
 
 /** Nodes in one process, with links that a test can cut. As over TCP, one lane's calls arrive in order. */
 public final class MemoryNetwork {
+    private final Map<Integer, Long> callsByMethod = new ConcurrentHashMap<>();
     private final Map<String, Node> nodes = new ConcurrentHashMap<>();
     private volatile BiPredicate<String, String> cut = (_, _) -> false;
     private final Environment env;
@@ -70,6 +71,10 @@ public final class MemoryNetwork {
         mute = Set.of(ids);
     }
 
+    public long callsOf(int method) {
+        return callsByMethod.getOrDefault(method, 0L);
+    }
+
     public void heal() {
         dropCallsFrom();
         dropCalls((_, _) -> false);
@@ -93,6 +98,7 @@ public final class MemoryNetwork {
 
         @Override
         public CompletableFuture<byte[]> call(Lane lane, String to, int method, byte[] request, Duration timeout) {
+            callsByMethod.merge(method, 1L, Long::sum);
             Node target = nodes.get(to);
             RpcHandler handler = target == null ? null : target.handlers.get(method);
             if (handler == null) {

@@ -2,6 +2,7 @@ package hushcount.server.raft.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.server.peer.PeerMethod;
 import hushcount.fixtures.Lengthy;
 import hushcount.server.raft.ReplicaStatus;
 import hushcount.server.raft.log.ReplicaFiles;
@@ -141,6 +142,24 @@ class StateFilesTest {
         group.start("c", machine("c"));
         group.assertNothingLost();
         assertThat(group.node("c").copier().fetchedBytes()).isZero();
+    }
+
+    @Test
+    void aMemberThatLostItsVoteWhileAwayIsOfferedNoSnapshotIfTheLogHasWhatItLacks() {
+        group.stopAll();
+        group.members().forEach(node -> group.start(node, machine(node)));
+        group.assertNothingLost();
+        group.stop("c");
+        group.changeMembers("a", "b");
+        group.write(2, TestGroup.SMALL);
+        long offers = group.network.callsOf(PeerMethod.RAFT_OFFER_SNAPSHOT);
+
+        group.announce("a", "b", "c");
+        group.start("c", machine("c"));
+        group.changeMembers("a", "b", "c");
+
+        group.assertNothingLost();
+        assertThat(group.network.callsOf(PeerMethod.RAFT_OFFER_SNAPSHOT)).isEqualTo(offers);
     }
 
     @Test
