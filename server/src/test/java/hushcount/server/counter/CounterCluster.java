@@ -46,6 +46,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -66,6 +67,8 @@ final class CounterCluster extends StagedViews implements AutoCloseable {
 
     /** For the nodes that start from now on. */
     int leastJournalBytes = Journal.USUAL_LEAST_BYTES;
+
+    BooleanSupplier loadsWait = () -> false;
 
     private final Path root;
     private final Random random;
@@ -118,6 +121,7 @@ final class CounterCluster extends StagedViews implements AutoCloseable {
                 new DiskGuard(() -> withinReserve.contains(node) ? RESERVE_BYTES : Long.MAX_VALUE, RESERVE_BYTES),
                 id -> Optional.ofNullable(sharedFiles.get(node + "/" + id)),
                 leastJournalBytes,
+                loadsWait,
                 new PrometheusRegistry());
         running.put(node, new Running(service, copier));
     }

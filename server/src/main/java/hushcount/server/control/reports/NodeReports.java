@@ -11,6 +11,7 @@ import hushcount.server.view.LedgerShard;
 import hushcount.server.view.Roster;
 import hushcount.server.view.Topology;
 import hushcount.server.view.View;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -279,6 +280,11 @@ public final class NodeReports {
     /** Whether a node is up, but for so short a time that its copies may not be at work yet. */
     public boolean hasJustReturned(String node) {
         return silence.hasJustReturned(node);
+    }
+
+    /** Since it returned, or first reported to this leader. */
+    public boolean isUpForLessThan(Duration time, String node) {
+        return silence.isUpForLessThan(time, node);
     }
 
     /** Whether a node is not up, but has been silent for less than its lease lasts. */
