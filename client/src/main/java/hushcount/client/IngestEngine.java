@@ -39,8 +39,14 @@ public final class IngestEngine implements AutoCloseable {
         this.env = env;
         startNanos = env.nanoTime();
         posted = new Signal(env);
-        dispatcher =
-                new Dispatcher(transport, route, limits, env.secureRandom().nextLong(), this::post, this::nowMillis, env::currentTimeMillis);
+        dispatcher = new Dispatcher(
+                transport,
+                route,
+                limits,
+                env.secureRandom().nextLong(),
+                this::post,
+                this::nowMillis,
+                env::currentTimeMillis);
         deliveries = new Deliveries(env);
         blocks = new BlockPool(route.hasher());
         memoryBytes = limits.memoryBytes();

@@ -105,9 +105,7 @@ final class ShardLane {
     }
 
     boolean isReady(long now) {
-        return attempt == null
-                && hasEventsToSend()
-                && backoff.isOver(now);
+        return attempt == null && hasEventsToSend() && backoff.isOver(now);
     }
 
     /** Whether the next try is large, and waiting would not make it any larger. */

@@ -71,8 +71,8 @@ final class Simulation implements Transport {
                 .mapToObj(i -> new Node("n" + i, "simulated", i))
                 .toList();
         ledgers = new FakeLedgers(nodes, shardCount);
-        dispatcher =
-                new Dispatcher(this, ledgers.route(), new Limits(1, deadline, stuckAfter), seed, inbox::add, () -> now, () -> now);
+        dispatcher = new Dispatcher(
+                this, ledgers.route(), new Limits(1, deadline, stuckAfter), seed, inbox::add, () -> now, () -> now);
     }
 
     void formCells(int size) {

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.env.Beat;
 import hushcount.env.Environment;
-import hushcount.server.store.MemoryNetwork;
 import hushcount.server.peer.PeerMethod;
+import hushcount.server.store.MemoryNetwork;
 import hushcount.wire.Envelope;
 import hushcount.wire.Payload;
 import java.io.IOException;

@@ -110,7 +110,8 @@ final class Appender extends LogAppenderBase {
     public void start() {
         // Ratis admits a newcomer only after this; here, the match index alone says whether it has caught up.
         getFollower().setAttemptedToInstallSnapshot();
-        // Ratis takes a newcomer's log to be empty. A member that was only away would then copy a whole snapshot in vain.
+        // Ratis takes a newcomer's log to be empty. A member that was only away would then copy a whole snapshot in
+        // vain.
         if (getFollower().getNextIndex() == RaftLog.LEAST_VALID_LOG_INDEX) {
             getFollower().setNextIndex(getRaftLog().getNextIndex());
         }

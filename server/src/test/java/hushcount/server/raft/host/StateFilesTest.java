@@ -2,8 +2,8 @@ package hushcount.server.raft.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import hushcount.server.peer.PeerMethod;
 import hushcount.fixtures.Lengthy;
+import hushcount.server.peer.PeerMethod;
 import hushcount.server.raft.ReplicaStatus;
 import hushcount.server.raft.log.ReplicaFiles;
 import hushcount.server.store.Directories;
