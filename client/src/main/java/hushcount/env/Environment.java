@@ -55,8 +55,14 @@ public interface Environment extends Clock {
     /** The memory that the system cannot take back from this process. */
     long residentBytes();
 
-    /** The processor time that all of this process's threads have used so far. */
-    long processorNanos();
+    /**
+     * A clock that runs as fast as the processors are busy: with this process, the system, other programs, or the host's other
+     * guests. Under a quota, it goes by the part of that which is used. Ask every few seconds.
+     */
+    long busyNanos();
+
+    /** The same without the machine's other programs. */
+    long ownBusyNanos();
 
     /** Gives back the heap that only holds garbage. It takes a pause. */
     void collectGarbage();

@@ -104,12 +104,13 @@ final class SystemEnvironment implements Environment {
     }
 
     @Override
-    public long processorNanos() {
-        return ProcessHandle.current()
-                .info()
-                .totalCpuDuration()
-                .orElse(Duration.ZERO)
-                .toNanos();
+    public long ownBusyNanos() {
+        return BusyClock.OF_PROCESS.nanos();
+    }
+
+    @Override
+    public long busyNanos() {
+        return BusyClock.OF_MACHINE.nanos();
     }
 
     /** A collection shrinks only a heap that is over 70% free. That suits the routine ones, after which the heap grows again. */

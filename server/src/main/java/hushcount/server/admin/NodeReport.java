@@ -1,5 +1,6 @@
 package hushcount.server.admin;
 
+import java.time.Duration;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import hushcount.server.view.ClockOffset;
 import hushcount.server.view.NodeMemory;
@@ -56,11 +57,22 @@ public record NodeReport(
      * What the node has to work with, beside its memory.
      *
      * @param diskBytes of its whole disk or quota
-     * @param workNanos what one core takes for a fixed piece of work; 0 until that is measured
+     * @param workNanos unused, but 6.0.0 needs the field
+     * @param busyPercent of its processors' time in the last {@link #BUSY_SPAN}; null until that is measured, and below level 7
      */
-    public record Machine(int processors, long diskBytes, long workNanos) {
+    public record Machine(
+            int processors,
+            long diskBytes,
+            long workNanos,
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer busyPercent) {
+        public static final Duration BUSY_SPAN = Duration.ofSeconds(30);
+
         /** One core and 32 GiB of disk. */
-        public static final Machine SMALL = new Machine(1, 32L << 30, 0);
+        public static final Machine SMALL = new Machine(1, 32L << 30, null);
+
+        public Machine(int processors, long diskBytes, @Nullable Integer busyPercent) {
+            this(processors, diskBytes, 0, busyPercent);
+        }
     }
 
     /**

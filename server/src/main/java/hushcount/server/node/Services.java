@@ -1,5 +1,6 @@
 package hushcount.server.node;
 
+import hushcount.env.Urgency;
 import hushcount.env.Environment;
 import hushcount.server.admin.NodeRelease;
 import hushcount.server.admin.NodeReport;
@@ -67,7 +68,7 @@ public final class Services implements AutoCloseable {
     private final SampledClock wallClock;
     private final int processors;
     private final DiskProbe diskProbe;
-    private final SpeedProbe speedProbe;
+    private final BusyGauge busyGauge;
     private final FoundingPermit permit;
     final FolderLevel folder;
     final RosterKeeper rosters;
@@ -109,11 +110,11 @@ public final class Services implements AutoCloseable {
         permit = new FoundingPermit(directory);
         disk = DiskGuard.of(data);
         processors = env.processors();
-        speedProbe = new SpeedProbe(env, data.resolve("speed"));
+        busyGauge = new BusyGauge(env, env::busyNanos);
         diskProbe = new DiskProbe(env, data.resolve("probe"));
         try {
             running.keep(new Worker(env, "disk-probe", diskProbe::probe)).start();
-            running.keep(new Worker(env, "speed-probe", speedProbe::probe)).start();
+            running.keep(new Worker(env, "busy-gauge", Urgency.RELEASE, busyGauge::sample)).start();
             FileCopier copier = running.keep(new FileCopier(env, peers));
             raft = running.keep(replicas.open(data.resolve("raft"), copier));
             rosters = new RosterKeeper(config, directory.roster(), peers, addressBook);
@@ -237,7 +238,7 @@ public final class Services implements AutoCloseable {
                 !disk.hasRoom(),
                 diskProbe.hasFailed(),
                 clockOffset(),
-                new NodeReport.Machine(processors, disk.totalBytes(), speedProbe.workNanos()),
+                machine(),
                 ledger.memory(),
                 ledger.room(),
                 ledger.backlogs(),
@@ -249,6 +250,12 @@ public final class Services implements AutoCloseable {
                 ledger.failedAudit(),
                 catalogue.files().priceCheck(),
                 unanswered());
+    }
+
+    private NodeReport.Machine machine() {
+        View view = link.current();
+        boolean isRead = view != null && !view.topology().roster().level().admitsRelease6();
+        return new NodeReport.Machine(processors, disk.totalBytes(), isRead ? busyGauge.percent() : null);
     }
 
     private NodeReport.@Nullable Unanswered unanswered() {

@@ -60,6 +60,20 @@ public record Topology(
                 .collect(Collectors.toSet());
     }
 
+    /** The nodes that take or give up a copy of a shard, and the leaders that send one. */
+    public Set<String> copyingNodes() {
+        Stream<String> senders = ledgers.stream()
+                .map(LedgerShard::placement)
+                .filter(Placement::moving)
+                .map(placement -> placement.target().getFirst());
+        return Stream.concat(
+                        senders,
+                        Stream.concat(ledgers.stream().map(LedgerShard::placement), counters.stream())
+                                .filter(Placement::moving)
+                                .flatMap(move -> Stream.concat(move.arriving().stream(), move.leaving().stream())))
+                .collect(Collectors.toSet());
+    }
+
     /** It may have expired. */
     public Optional<Token> token(String secret) {
         return Token.find(tokens, secret);

@@ -97,8 +97,8 @@ public final class PaperCluster {
     /** For each node named, how many times as much it has of cores, memory and disk. */
     public final Map<String, Integer> sizes = new HashMap<>();
 
-    /** For each node named, the time for a piece of work that takes the others 100 ns. */
-    public final Map<String, Long> workNanos = new HashMap<>();
+    /** The nodes that are not named have not measured it. */
+    public final Map<String, Integer> busyPercents = new HashMap<>();
 
     /** What each counter copy takes of that memory. */
     public long counterCopyBytes;
@@ -191,6 +191,10 @@ public final class PaperCluster {
         order(request, START.toEpochMilli(), false);
     }
 
+    public void pass(long moreMillis) {
+        millis += moreMillis;
+    }
+
     /** Every live node reports, after a second. Counters have closed as many minutes as the claims give digests. */
     public void report(BiFunction<String, Integer, List<Agreement.Claim>> claims) {
         millis += 1000;
@@ -231,7 +235,7 @@ public final class PaperCluster {
                         fullDisks.contains(node),
                         failedDisks.contains(node),
                         ClockOffset.NONE,
-                        new NodeReport.Machine(size, size * (32L << 30), workNanos.getOrDefault(node, 100L)),
+                        new NodeReport.Machine(size, size * (32L << 30), busyPercents.get(node)),
                         memory,
                         crowded.contains(node)
                                 ? Space.NONE

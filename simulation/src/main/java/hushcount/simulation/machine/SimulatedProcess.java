@@ -149,8 +149,13 @@ public final class SimulatedProcess implements Environment {
     }
 
     @Override
-    public long processorNanos() {
-        return machine.busyNanos;
+    public long ownBusyNanos() {
+        return busyNanos();
+    }
+
+    @Override
+    public long busyNanos() {
+        return machine.busyNanos / processors();
     }
 
     @Override

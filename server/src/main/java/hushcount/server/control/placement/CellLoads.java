@@ -1,5 +1,6 @@
 package hushcount.server.control.placement;
 
+import java.util.Arrays;
 import hushcount.server.identity.NodeAddress;
 import hushcount.server.view.Cells;
 import hushcount.server.view.Placement;
@@ -57,6 +58,11 @@ final class CellLoads {
                 .stream()
                 .sorted(Comparator.reverseOrder())
                 .toList();
+    }
+
+    /** How many nodes' worth all cells can hold. */
+    int evenRoom() {
+        return Arrays.stream(sizes).mapToInt(size -> (int) size).sum();
     }
 
     void add(Placement placement, double weight) {

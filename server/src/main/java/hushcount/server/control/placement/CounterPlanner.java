@@ -71,7 +71,7 @@ public record CounterPlanner(ControllerState state, NodeReports nodeReports, Nod
     }
 
     List<Placement> next() {
-        Mover mover = pool.mover(MOVES);
+        Mover mover = pool.mover(Duty.COUNTER_COPY, MOVES);
         List<Placement> placements = new ArrayList<>();
         for (Placement placement : state.topology().counters()) {
             placements.add(placement.moving() ? settle(placements.size(), placement, mover) : placement);
@@ -120,7 +120,7 @@ public record CounterPlanner(ControllerState state, NodeReports nodeReports, Nod
     }
 
     /** Counter shards are alike, so a copy takes an even part of what its node's counters take. */
-    private Cargo cargo(Placement placement) {
+    Cargo cargo(Placement placement) {
         long bytes = placement.members().stream()
                 .flatMap(node -> nodeReports.report(node).stream())
                 .mapToLong(report -> report.memory().counterBytes()
@@ -217,7 +217,7 @@ public record CounterPlanner(ControllerState state, NodeReports nodeReports, Nod
     }
 
     /** A day that no copy has is no reason to stay, but what is left of a damaged one cannot be copied. */
-    private boolean losesNothingByMoving(int counterShard, List<String> members) {
+    boolean losesNothingByMoving(int counterShard, List<String> members) {
         return members.stream()
                 .allMatch(node -> nodeReports.caughtUp(state.topology(), counterShard, node)
                         && nodeReports

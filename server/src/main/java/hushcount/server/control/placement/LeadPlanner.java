@@ -29,7 +29,7 @@ final class LeadPlanner {
         this.nodeReports = nodeReports;
         this.pool = pool;
         memory = new LeadMemory(shards, nodeReports);
-        ledShares = new Loads(pool.forShards(), pool.cells(), pool.sizes());
+        ledShares = pool.loads(Duty.LEAD);
         shards.forEach(shard -> ledShares.add(shard.placement().target().getFirst(), shard.share()));
     }
 
@@ -99,6 +99,25 @@ final class LeadPlanner {
                 }
             }
         }
+    }
+
+    /** Whether a follower could lead the shard now, and has the memory for that. */
+    boolean mayTake(String heir, LedgerShard shard) {
+        return mayReorder(shard)
+                && canLead(heir, shard)
+                && !nodeReports.isPassedOver(heir)
+                && !nodeReports.isSlowFollower(heir, shard)
+                && memory.spareBytes(heir) >= withGrowth(shard);
+    }
+
+    /** The former leader comes last, since the second node keeps the slots open. */
+    LedgerShard shiftTo(String heir, LedgerShard shard) {
+        return reorder(
+                shard,
+                shard.placement().target().stream()
+                        .sorted(Comparator.comparing((String node) -> !node.equals(heir))
+                                .thenComparing(preferredOf(shard)::equals))
+                        .toList());
     }
 
     private void passBack(List<LedgerShard> shards, Map<String, Integer> reachedThrough, String taker) {

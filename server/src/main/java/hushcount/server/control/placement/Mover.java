@@ -63,20 +63,19 @@ final class Mover {
     private final Map<String, Integer> sources = new HashMap<>();
 
     /**
-     * @param usable the nodes that may be given a copy
+     * @param loads of the nodes that may be given a copy
      * @param unwanted nodes whose copies should go elsewhere
      */
     Mover(
-            List<NodeAddress> usable,
+            Loads loads,
             Cells cells,
-            NodeSizes sizes,
             NodeReports nodeReports,
             RoomForecast forecast,
             Predicate<String> unwanted,
             int copies,
             Throttle throttle) {
         this.cells = cells;
-        this.loads = new Loads(usable, cells, sizes);
+        this.loads = loads;
         this.cellLoads = new CellLoads(cells, unwanted.negate());
         this.nodeReports = nodeReports;
         this.forecast = forecast;
@@ -271,6 +270,11 @@ final class Mover {
                 placement,
                 Stream.concat(move.staying().stream(), Stream.of(move.to())).toList(),
                 cargo);
+    }
+
+    /** Begins a move that {@link #mayReplace} allows. */
+    Placement replace(Placement placement, String from, String to, Cargo cargo) {
+        return start(placement, new Move(without(placement.target(), from), to), cargo);
     }
 
     /** Counts a move to those nodes as under way. */

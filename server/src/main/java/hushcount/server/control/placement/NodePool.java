@@ -76,15 +76,23 @@ public final class NodePool {
         return forecast;
     }
 
-    Mover mover(Throttle throttle) {
-        return new Mover(forShards, cells, sizes, nodeReports, forecast, this::isUnwanted, copies(), throttle);
+    /** With no shard counted yet. What the {@link ShiftPlanner} has moved counts where it came from, so evening out does not undo that. */
+    Loads loads(Duty duty) {
+        Loads loads = new Loads(forShards, cells, sizes);
+        double evenWeight = duty.evenWeight(state.topology());
+        state.policy().shifts().forEach((node, shift) -> loads.add(node, duty.in(shift) * evenWeight));
+        return loads;
+    }
+
+    Mover mover(Duty duty, Throttle throttle) {
+        return new Mover(loads(duty), cells, nodeReports, forecast, this::isUnwanted, copies(), throttle);
     }
 
     Mover controllerMover(Throttle throttle) {
+        Cells all = Cells.single(state.topology().roster().nodes());
         return new Mover(
-                usable,
-                Cells.single(state.topology().roster().nodes()),
-                NodeSizes.EQUAL,
+                new Loads(usable, all, NodeSizes.EQUAL),
+                all,
                 nodeReports,
                 forecast,
                 this::isLeaving,

@@ -8,7 +8,7 @@ import java.util.function.ToDoubleFunction;
 import java.util.stream.DoubleStream;
 
 /**
- * How much each node can bear, where the cluster's median node counts as 1. A shard needs processor time, memory and disk, so the
+ * How much each node can bear, where the cluster's median node counts as 1. A shard needs processors, memory and disk, so the
  * scarcest of the three decides.
  */
 final class NodeSizes {
@@ -23,13 +23,7 @@ final class NodeSizes {
     private final Map<String, Double> sizes = new HashMap<>();
 
     NodeSizes(List<NodeReport> reports) {
-        double usualNanos = median(reports.stream()
-                .mapToDouble(report -> (double) report.machine().workNanos())
-                .filter(nanos -> nanos > 0));
-        limitBy(reports, report -> {
-            double slowness = report.machine().workNanos() / usualNanos;
-            return report.machine().processors() / (slowness > 0 ? slowness : 1);
-        });
+        limitBy(reports, report -> report.machine().processors());
         limitBy(reports, report -> report.memory().shareBytes());
         limitBy(reports, report -> report.machine().diskBytes());
     }

@@ -103,7 +103,7 @@ public final class Planner {
     /** The shards that should leave a node, and for which none of the nodes that could take them has room. */
     public static List<LedgerShard> homeless(ControllerState state, NodeReports nodeReports) {
         Planner planner = new Planner(state, nodeReports);
-        Mover mover = planner.pool.mover(LEDGER_MOVES);
+        Mover mover = planner.pool.mover(Duty.LEDGER_COPY, LEDGER_MOVES);
         return state.topology().ledgers().stream()
                 .filter(shard -> mover.waitsForRoom(shard.placement(), planner.cargo(shard)))
                 .toList();
@@ -121,11 +121,12 @@ public final class Planner {
 
     private Optional<ControllerState> plan(List<String> controllerMembers) {
         Topology old = state.topology();
-        List<LedgerShard> ledgers = new SharedFileCopies(state, nodeReports)
-                .withoutHastyMoves(ledgers()).stream()
-                        .map(this::awayFromWrittenOffCopies)
-                        .toList();
-        List<Placement> counters = new CounterPlanner(state, nodeReports, pool).next();
+        Topology evened = old.withLedgers(new SharedFileCopies(state, nodeReports).withoutHastyMoves(ledgers()))
+                .withCounters(new CounterPlanner(state, nodeReports, pool).next());
+        ShiftPlanner.Plan shifted = new ShiftPlanner(state, evened, nodeReports, pool, this::healthy, this::cargo).plan();
+        List<LedgerShard> ledgers =
+                shifted.ledgers().stream().map(this::awayFromWrittenOffCopies).toList();
+        List<Placement> counters = shifted.counters();
         Placement controller = controller(controllerMembers);
         Policy policy = state.policy();
         Set<String> holders = new HashSet<>(old.withLedgers(ledgers)
@@ -140,7 +141,7 @@ public final class Planner {
                 .filter(node ->
                         holders.contains(node.id()) || !policy.draining().contains(node.id()))
                 .toList();
-        Policy remaining = policy.withNextLedgerId(nextLedgerId).withoutDrained(holders);
+        Policy remaining = policy.withNextLedgerId(nextLedgerId).withShifts(shifted.shifts()).withoutDrained(holders);
         Roster arranged = CellPlanner.arrange(old.roster().withNodes(nodes, controller), ledgers, policy.settings())
                 .withRemoved(remaining.removed());
         Roster roster = arranged.equals(old.roster()) ? old.roster() : arranged.withVersion(arranged.version() + 1);
@@ -178,7 +179,7 @@ public final class Planner {
     }
 
     private List<LedgerShard> ledgers() {
-        Mover mover = pool.mover(LEDGER_MOVES);
+        Mover mover = pool.mover(Duty.LEDGER_COPY, LEDGER_MOVES);
         List<LedgerShard> shards = new ArrayList<>();
         for (LedgerShard shard : state.topology().ledgers()) {
             shards.addAll(settle(shard, mover));

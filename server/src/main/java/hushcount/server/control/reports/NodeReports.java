@@ -1,5 +1,6 @@
 package hushcount.server.control.reports;
 
+import java.util.IntSummaryStatistics;
 import hushcount.server.admin.DayRuns;
 import hushcount.server.admin.Impairment;
 import hushcount.server.admin.LedgerTrouble;
@@ -37,6 +38,7 @@ public final class NodeReports {
     private final Laggards laggards = new Laggards();
     private final SlowNewcomers slowNewcomers = new SlowNewcomers();
     private final CounterDuties counterDuties = new CounterDuties();
+    private final BusyNodes busyNodes = new BusyNodes();
     private final ReportAges ages = new ReportAges();
     private List<String> doubted = List.of();
     private List<String> controllerVoters = List.of();
@@ -225,6 +227,15 @@ public final class NodeReports {
                         .collect(Collectors.toSet()),
                 view.topology().roster().nodes().size(),
                 nowMillis);
+        busyNodes.watch(
+                heard.keySet().stream().flatMap(node -> report(node).stream()).toList(),
+                view.topology().copyingNodes(),
+                nowMillis);
+    }
+
+    /** The range of a node's latest figures; empty unless they all are of the work that it has now. */
+    public Optional<IntSummaryStatistics> busyPercent(String node) {
+        return busyNodes.percentOf(node, nowMillis);
     }
 
     /** The members that are up, and that a failover could not count on: their leader finds them slow, or has left them out. */

@@ -1,5 +1,8 @@
 package hushcount.server.control.state;
 
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.Collections;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
@@ -24,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param doubtAnsweredIndex the entry of the log by which an operator last ended a halt for copies or a rollback
  * @param expiryWaitMinutes how much longer no day may expire; see {@code ExpiryGuard}
  * @param formerRetention from a backup
+ * @param shifts by node; none below level 7
  */
 public record Policy(
         Settings settings,
@@ -35,7 +39,8 @@ public record Policy(
         List<Token> revokedTokens,
         @JsonSetter(nulls = Nulls.AS_EMPTY) long doubtAnsweredIndex,
         @JsonSetter(nulls = Nulls.AS_EMPTY) int expiryWaitMinutes,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable FormerRetention formerRetention) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable FormerRetention formerRetention,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Shift> shifts) {
     public static final long NEVER = 0;
 
     public Policy {
@@ -44,11 +49,12 @@ public record Policy(
                 .filter(node -> !draining.contains(node))
                 .toList();
         revokedTokens = Objects.requireNonNullElse(revokedTokens, List.of());
+        shifts = Collections.unmodifiableMap(new TreeMap<>(Objects.requireNonNullElse(shifts, Map.of())));
     }
 
     public static Policy first(Settings settings, int nextLedgerId) {
         return new Policy(
-                settings, Instant.EPOCH, nextLedgerId, List.of(), List.of(), List.of(), List.of(), NEVER, 0, null);
+                settings, Instant.EPOCH, nextLedgerId, List.of(), List.of(), List.of(), List.of(), NEVER, 0, null, Map.of());
     }
 
     public Policy with(Settings changed, Instant time) {
@@ -62,7 +68,8 @@ public record Policy(
                 revokedTokens,
                 doubtAnsweredIndex,
                 expiryWaitMinutes,
-                formerRetention);
+                formerRetention,
+                shifts);
     }
 
     public Policy withNextLedgerId(int id) {
@@ -76,7 +83,8 @@ public record Policy(
                 revokedTokens,
                 doubtAnsweredIndex,
                 expiryWaitMinutes,
-                formerRetention);
+                formerRetention,
+                shifts);
     }
 
     Policy withDraining(List<String> nodes) {
@@ -90,7 +98,8 @@ public record Policy(
                 revokedTokens,
                 doubtAnsweredIndex,
                 expiryWaitMinutes,
-                formerRetention);
+                formerRetention,
+                shifts);
     }
 
     public Policy withMoreDraining(List<String> nodes) {
@@ -108,7 +117,8 @@ public record Policy(
                 revokedTokens,
                 doubtAnsweredIndex,
                 expiryWaitMinutes,
-                formerRetention);
+                formerRetention,
+                shifts);
     }
 
     public Policy withRemoved(List<String> nodes) {
@@ -122,7 +132,8 @@ public record Policy(
                 revokedTokens,
                 doubtAnsweredIndex,
                 expiryWaitMinutes,
-                formerRetention);
+                formerRetention,
+                shifts);
     }
 
     public Policy withDoubtAnsweredAt(long index) {
@@ -136,7 +147,8 @@ public record Policy(
                 revokedTokens,
                 index,
                 expiryWaitMinutes,
-                formerRetention);
+                formerRetention,
+                shifts);
     }
 
     public Policy withExpiryWait(int minutes) {
@@ -150,7 +162,8 @@ public record Policy(
                 revokedTokens,
                 doubtAnsweredIndex,
                 minutes,
-                formerRetention);
+                formerRetention,
+                shifts);
     }
 
     public Policy with(FormerRetention restored) {
@@ -164,7 +177,12 @@ public record Policy(
                 revokedTokens,
                 doubtAnsweredIndex,
                 expiryWaitMinutes,
-                restored);
+                restored,
+                shifts);
+    }
+
+    public Policy withShifts(Map<String, Shift> changed) {
+        return new Policy(settings, settingsChanged, nextLedgerId, draining, revokedMembers, removed, revokedTokens, doubtAnsweredIndex, expiryWaitMinutes, formerRetention, changed);
     }
 
     /** Removes the draining nodes that hold nothing any more. */
@@ -186,6 +204,7 @@ public record Policy(
                 tokens,
                 doubtAnsweredIndex,
                 expiryWaitMinutes,
-                formerRetention);
+                formerRetention,
+                shifts);
     }
 }

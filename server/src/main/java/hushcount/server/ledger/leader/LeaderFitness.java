@@ -24,8 +24,8 @@ import java.util.function.Supplier;
  * Tells other nodes whether this one could lead a shard well, and asks them the same.
  *
  * <p>A slow leader may be on a poor machine, or in a cluster that is busy everywhere. So a node relieves it in only two cases: if
- * it will then still lead less than the slow one did, or if it is at ease and has processor time to spare. The first case needs
- * no rest, so a lead that turns out to be too much for its heir goes straight back.
+ * the slow one only stands in and leads more than this one would, or if it is at ease and has processor time to spare. The first
+ * case needs no rest, so a lead that turns out to be too much for its heir goes straight back.
  *
  * <p>A node takes a large shard only if the slots fit its memory, or if the leader is even shorter of it. The exception is a leader
  * that cannot go on at all.
@@ -85,7 +85,7 @@ public final class LeaderFitness {
      * @param coldAfter see {@link Heirs#accepts}
      * @param warmsAfter the same
      * @param shardShare of all listeners; 0 unless it is a call for relief
-     * @param askersLedShare the same for all the shards that the asking node leads
+     * @param askersLedShare the same for all the shards that the asking node leads; 0 if the controller has placed this lead there
      * @param leastSpareBytes what must be left of the asked node's memory for leads; negative if it may be short
      */
     private record Terms(
@@ -182,7 +182,7 @@ public final class LeaderFitness {
                         NEVER,
                         LASTING_STRAIN,
                         shard.share(),
-                        load.get().ledShare(),
+                        shard.placement().target().getFirst().equals(self()) ? 0 : load.get().ledShare(),
                         shortageWithout(shard.id())));
     }
 

@@ -3,7 +3,7 @@ package hushcount.server.ledger.leader;
 import hushcount.env.Environment;
 import java.time.Duration;
 
-/** The share of its processors' time that this process has used in the last few seconds. Thread-safe. */
+/** The share of its processors' time that this process has used, or the host has taken, in the last few seconds. Thread-safe. */
 public final class ProcessorGauge {
     private static final long SPAN_NANOS = Duration.ofSeconds(2).toNanos();
 
@@ -15,15 +15,15 @@ public final class ProcessorGauge {
     public ProcessorGauge(Environment env) {
         this.env = env;
         sampledNanos = env.nanoTime();
-        usedNanos = env.processorNanos();
+        usedNanos = env.ownBusyNanos();
     }
 
     /** To be called at least once a second. */
     public synchronized void sample() {
         long spanNanos = env.nanoTime() - sampledNanos;
         if (spanNanos >= SPAN_NANOS) {
-            long used = env.processorNanos();
-            busyShare = (double) (used - usedNanos) / spanNanos / env.processors();
+            long used = env.ownBusyNanos();
+            busyShare = (double) (used - usedNanos) / spanNanos;
             usedNanos = used;
             sampledNanos += spanNanos;
         }

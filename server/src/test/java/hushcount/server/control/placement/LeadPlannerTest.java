@@ -201,24 +201,6 @@ class LeadPlannerTest {
     }
 
     @Test
-    void besideOneNodeOfHalfTheSpeedNoneHasMoreThanLeavesTheCluster84PercentOfItsRate() {
-        PaperCluster cluster = new PaperCluster(10, 0);
-        cluster.workNanos.put("n1", 140L);
-        assertThat(cluster.plan()).isFalse();
-        cluster.workNanos.put("n1", 200L);
-        cluster.settle();
-
-        Topology topology = cluster.state.topology();
-        assertThat(IntStream.rangeClosed(1, 10).mapToObj(node -> "n" + node)).allSatisfy(node -> {
-            // A lead costs about as much again as a copy, so ten equal nodes have 0.4 each.
-            double work = shareOf(topology, placement -> placement.heldBy(node))
-                    + shareOf(
-                            topology, placement -> placement.target().getFirst().equals(node));
-            assertThat(work * (node.equals("n1") ? 2 : 1)).isLessThan(0.4 / 0.84);
-        });
-    }
-
-    @Test
     void anIdleClusterOfUnequalNodesSplitsNothing() {
         PaperCluster cluster = new PaperCluster(3, 0);
         cluster.leadBytes = _ -> 0;

@@ -79,6 +79,14 @@ class PlacementReconcilerTest {
     }
 
     @Test
+    void aBusyNodeThatTheControllerLeftWithoutLeadsTakesNoneBack() {
+        loads.put("c", new LeadLoad(0, 3, 0.9));
+        loads.put("a", new LeadLoad(2, 3, 1));
+
+        assertThat(a.canRelieve("c", SHARD, 100).join()).isFalse();
+    }
+
+    @Test
     void aNodeThatTakesNoEventsSharesItsLeadsOut() throws InterruptedException {
         node("d", 0);
         LedgerShard shard = SHARD.with(Placement.on(List.of("a", "c", "d")));

@@ -1,0 +1,230 @@
+package hushcount.server.control.placement;
+
+import hushcount.server.control.placement.Mover.Cargo;
+import hushcount.server.control.placement.Mover.Throttle;
+import hushcount.server.control.reports.NodeReports;
+import hushcount.server.control.state.ControllerState;
+import hushcount.server.control.state.Shift;
+import hushcount.server.view.LedgerShard;
+import hushcount.server.view.Placement;
+import hushcount.server.view.Topology;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Shifts leads and copies from the busiest nodes to idler ones. Every batch needs every shard, so the busiest node sets the rate.
+ *
+ * <p>Work does not go round in a ring, since a node takes it only if it will then still be clearly idler than the giver is now, and
+ * both are measured anew before they give or take more. For example, a node at 90% gives its lead to a follower at 50%, which
+ * expects 60% with it. Nodes that are all equally busy shift nothing, however busy they are.
+ */
+final class ShiftPlanner {
+    private static final Logger LOG = LoggerFactory.getLogger(ShiftPlanner.class);
+
+    /** Early enough that shards are moved before a peak, while there is time for it. */
+    private static final double LEAST_PERCENT = 50;
+
+    /** A node gives work away only while it is so many times as busy as the mean, and as the taker would be. */
+    private static final double LEAST_RATIO = 1.1;
+
+    /** A shift that undoes an earlier one must pay even if the work costs so many times more than is thought. */
+    private static final double DOUBT = 2;
+
+    private static final Throttle ONE_AT_A_TIME = new Throttle(1, 2, 1);
+
+    record Plan(List<LedgerShard> ledgers, List<Placement> counters, Map<String, Shift> shifts) {}
+
+    /** @param at the shard's place in its list */
+    private record Offer(Duty duty, int at, double weight, String from, String to) {}
+
+    private final Topology topology;
+    private final NodeReports nodeReports;
+    private final NodePool pool;
+    private final List<LedgerShard> ledgers;
+    private final List<Placement> counters;
+    private final Map<String, Shift> shifts;
+    private final Predicate<LedgerShard> isHealthy;
+    private final Function<LedgerShard, Cargo> cargo;
+    private final BusyForecast busy;
+    private final LeadPlanner leads;
+    private final CounterPlanner counterRules;
+    private final SharedFileCopies sharedFiles;
+    private final Mover ledgerMover;
+    private final Mover counterMover;
+
+    /** @param topology with this round's other changes */
+    ShiftPlanner(
+            ControllerState state,
+            Topology topology,
+            NodeReports nodeReports,
+            NodePool pool,
+            Predicate<LedgerShard> isHealthy,
+            Function<LedgerShard, Cargo> cargo) {
+        this.topology = topology;
+        this.nodeReports = nodeReports;
+        this.pool = pool;
+        this.isHealthy = isHealthy;
+        this.cargo = cargo;
+        ledgers = new ArrayList<>(topology.ledgers());
+        counters = new ArrayList<>(topology.counters());
+        shifts = new HashMap<>(state.policy().shifts());
+        shifts.keySet().removeIf(node -> topology.roster().node(node).isEmpty());
+        busy = new BusyForecast(topology, pool.forShards(), nodeReports);
+        leads = new LeadPlanner(ledgers, nodeReports, pool);
+        counterRules = new CounterPlanner(state, nodeReports, pool);
+        sharedFiles = new SharedFileCopies(state, nodeReports);
+        ledgerMover = pool.mover(Duty.LEDGER_COPY, ONE_AT_A_TIME);
+        counterMover = pool.mover(Duty.COUNTER_COPY, ONE_AT_A_TIME);
+    }
+
+    Plan plan() {
+        // Only a node that takes work changes while it waits in the queue, and it has its turn in a later round.
+        Map<String, Double> turns = new HashMap<>();
+        Queue<String> givers = new PriorityQueue<>(Comparator.comparingDouble(node -> -turns.getOrDefault(node, 0.0)));
+        if (!nodeReports.isAnyUnderMaintenance()) {
+            busy.nodes().forEach(node -> turns.put(node, busy.leastWith(node, 0)));
+            busy.nodes().stream().filter(this::isTooBusy).forEach(givers::add);
+        }
+        while (!givers.isEmpty()) {
+            String giver = givers.remove();
+            if (isTooBusy(giver) && bestOffer(giver).filter(this::shift).isPresent()) {
+                turns.put(giver, busy.leastWith(giver, 0));
+                givers.add(giver);
+            }
+        }
+        return new Plan(List.copyOf(ledgers), List.copyOf(counters), shifts);
+    }
+
+    private boolean isTooBusy(String node) {
+        return busy.leastWith(node, 0) > Math.max(LEAST_PERCENT, LEAST_RATIO * busy.mean());
+    }
+
+    /** A lead goes first: that copies no file, and no batch waits for a slow follower. */
+    private Optional<Offer> bestOffer(String giver) {
+        return best(leadOffers(giver)).or(() -> best(Stream.concat(ledgerOffers(giver), counterOffers(giver))));
+    }
+
+    private Optional<Offer> best(Stream<Offer> offers) {
+        return offers.filter(this::pays)
+                .filter(this::isAllowed)
+                .min(Comparator.<Offer>comparingDouble(
+                                offer -> Math.max(busy.leastWith(offer.from, -cost(offer)), takersPercent(offer)))
+                        .thenComparingDouble(this::takersPercent));
+    }
+
+    private Stream<Offer> leadOffers(String giver) {
+        return IntStream.range(0, ledgers.size())
+                .filter(at -> membersAt(at).getFirst().equals(giver))
+                .boxed()
+                .flatMap(at -> membersAt(at).stream()
+                        .skip(1)
+                        .map(to -> new Offer(Duty.LEAD, at, ledgers.get(at).share(), giver, to)));
+    }
+
+    private Stream<Offer> ledgerOffers(String giver) {
+        return IntStream.range(0, ledgers.size())
+                .filter(at -> membersAt(at).indexOf(giver) > 0)
+                .boxed()
+                .flatMap(at -> neighbours(giver)
+                        .map(to -> new Offer(Duty.LEDGER_COPY, at, ledgers.get(at).share(), giver, to)));
+    }
+
+    private Stream<Offer> counterOffers(String giver) {
+        return IntStream.range(0, counters.size())
+                .filter(at -> counters.get(at).heldBy(giver))
+                .boxed()
+                .flatMap(at -> neighbours(giver).map(to -> new Offer(Duty.COUNTER_COPY, at, 1, giver, to)));
+    }
+
+    private Stream<String> neighbours(String node) {
+        return busy.nodes().stream().filter(other -> pool.cells().cellOf(other) == pool.cells().cellOf(node));
+    }
+
+    private List<String> membersAt(int at) {
+        return ledgers.get(at).placement().target();
+    }
+
+    private boolean pays(Offer offer) {
+        return LEAST_RATIO * takersPercent(offer) < busy.leastWith(offer.from, 0);
+    }
+
+    private double takersPercent(Offer offer) {
+        boolean undoes = offer.duty.in(shifts.getOrDefault(offer.to, Shift.NONE)) > Loads.TOLERANCE;
+        return busy.mostWith(offer.to, cost(offer) * (undoes ? DOUBT : 1));
+    }
+
+    private double cost(Offer offer) {
+        return busy.costOf(offer.duty, offer.weight);
+    }
+
+    /** A shard changes once in a round. */
+    private boolean isAllowed(Offer offer) {
+        if (offer.duty == Duty.COUNTER_COPY) {
+            Placement placement = counters.get(offer.at);
+            return counterMover.mayReplace(placement, offer.from, offer.to, counterRules.cargo(placement))
+                    && counterRules.losesNothingByMoving(offer.at, placement.members());
+        }
+        LedgerShard shard = ledgers.get(offer.at);
+        return shard.equals(topology.ledgers().get(offer.at))
+                && isHealthy.test(shard)
+                && (offer.duty == Duty.LEAD
+                        ? leads.mayTake(offer.to, shard)
+                        : ledgerMover.mayReplace(shard.placement(), offer.from, offer.to, cargo.apply(shard))
+                                && !sharedFiles.lacksSome(offer.to));
+    }
+
+    /** Returns false if the move must wait its turn. */
+    private boolean shift(Offer offer) {
+        if (!begin(offer)) {
+            return false;
+        }
+        LOG.info(
+                "Shifting {} from {}, which is about {}% busy, to {}, which is about {}% busy",
+                describe(offer),
+                offer.from,
+                Math.round(busy.leastWith(offer.from, 0)),
+                offer.to,
+                Math.round(busy.mostWith(offer.to, 0)));
+        busy.add(offer.from, -cost(offer));
+        busy.add(offer.to, cost(offer));
+        double evenShares = offer.weight / offer.duty.evenWeight(topology);
+        shifts.merge(offer.from, offer.duty.shiftOf(evenShares), Shift::plus);
+        shifts.merge(offer.to, offer.duty.shiftOf(-evenShares), Shift::plus);
+        return true;
+    }
+
+    private boolean begin(Offer offer) {
+        if (offer.duty == Duty.COUNTER_COPY) {
+            Placement old = counters.get(offer.at);
+            counters.set(offer.at, counterMover.replace(old, offer.from, offer.to, counterRules.cargo(old)));
+            return counters.get(offer.at).moving();
+        }
+        LedgerShard old = ledgers.get(offer.at);
+        ledgers.set(
+                offer.at,
+                offer.duty == Duty.LEAD
+                        ? leads.shiftTo(offer.to, old)
+                        : old.with(ledgerMover.replace(old.placement(), offer.from, offer.to, cargo.apply(old))));
+        return !ledgers.get(offer.at).equals(old);
+    }
+
+    private String describe(Offer offer) {
+        return switch (offer.duty) {
+            case LEAD -> "the lead of ledger " + ledgers.get(offer.at).id();
+            case LEDGER_COPY -> "a copy of ledger " + ledgers.get(offer.at).id();
+            case COUNTER_COPY -> "a copy of counter " + offer.at;
+        };
+    }
+}

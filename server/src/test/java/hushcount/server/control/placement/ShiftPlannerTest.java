@@ -1,0 +1,199 @@
+package hushcount.server.control.placement;
+
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import hushcount.server.admin.AdminRequest;
+import hushcount.server.control.PaperCluster;
+import hushcount.server.control.placement.UnevenMachines.Costs;
+import hushcount.server.view.Cells;
+import hushcount.server.view.LedgerShard;
+import hushcount.server.view.Placement;
+import hushcount.server.view.Roster;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ShiftPlannerTest {
+    private static final Costs USUAL = new Costs(0.2, 0.15, 0.08, 0.02);
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void withinFiveMinutes258UnevenNodesInCellsAreAtMostAQuarterIdleAndThenLittleMoves(int seed) {
+        UnevenMachines machines = uneven(258, seed);
+        double firstRate = machines.rate();
+        assertThat(machines.medianIdleShare()).isGreaterThan(0.4);
+
+        machines.run(300);
+        assertThat(machines.medianIdleShare()).isLessThan(0.25);
+        assertThat(machines.rate()).isGreaterThan(1.5 * firstRate);
+        int changes = machines.changes;
+        assertThat(changes).isLessThan(200);
+
+        machines.run(240);
+        assertThat(machines.changes - changes).isLessThan(changes / 5);
+        Roster roster = machines.cluster.state.topology().roster();
+        Cells cells = Cells.of(roster);
+        assertThat(machines.cluster.placements()).noneMatch(cells::straddles).allSatisfy(placement -> assertThat(
+                        placement.target().stream()
+                                .map(node -> roster.node(node).orElseThrow().zone()))
+                .containsExactlyInAnyOrder("z0", "z1", "z2"));
+    }
+
+    static IntStream seeds() {
+        return IntStream.range(0, 40);
+    }
+
+    /** The true costs are up to twice or half what the planner thinks. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void shiftsComeToAnEndAndNeverLowerTheRate(int seed) {
+        UnevenMachines machines = uneven(List.of(3, 4, 6, 9, 13, 24).get(seed % 6), seed);
+        double firstRate = machines.rate();
+        machines.run(1200);
+        int changes = machines.changes;
+        machines.noise = 0;
+        machines.run(600);
+        assertThat(machines.changes - changes).isLessThanOrEqualTo(2);
+
+        changes = machines.changes;
+        machines.run(600);
+        assertThat(machines.changes).isEqualTo(changes);
+        assertThat(machines.rate()).isGreaterThanOrEqualTo(firstRate);
+    }
+
+    @Test
+    void besideOneNodeOfHalfTheSpeedTheClusterKeeps84PercentOfItsRate() {
+        UnevenMachines machines = even(10, new Costs(0, 0.1, 0.1, 0.025));
+        double wholeRate = machines.rate();
+        machines.speeds.put("n1", 0.5);
+        machines.run(600);
+
+        assertThat(machines.rate()).isGreaterThan(0.84 * wholeRate);
+    }
+
+    @Test
+    void workStaysShiftedWhenTheLoadEndsAndANewNodeStillGetsItsShare() {
+        UnevenMachines machines = even(9, USUAL);
+        machines.speeds.put("n1", 0.5);
+        machines.run(300);
+        PaperCluster cluster = machines.cluster;
+        List<Placement> shifted = cluster.placements();
+        assertThat(leaders(cluster)).doesNotContain("n1");
+
+        machines.offered = 0;
+        machines.run(300);
+        cluster.busyPercents.clear();
+        cluster.settle();
+        assertThat(cluster.placements()).isEqualTo(shifted);
+
+        IntStream.range(9, 12).forEach(node -> cluster.order(new AdminRequest.AddNode(PaperCluster.node(node, 3))));
+        cluster.settle();
+        assertThat(leaders(cluster)).contains("n10", "n11", "n12");
+    }
+
+    @Test
+    void aNodeThatBecomesFastAgainGetsWorkBack() {
+        UnevenMachines machines = even(9, USUAL);
+        double wholeRate = machines.rate();
+        machines.speeds.put("n1", 0.4);
+        machines.run(300);
+        machines.speeds.clear();
+        double shiftedRate = machines.rate();
+        machines.run(600);
+
+        assertThat(machines.rate()).isGreaterThan(shiftedRate).isGreaterThan(0.85 * wholeRate);
+    }
+
+    @Test
+    void nothingShiftsWhileTheBusiestNodeIsHalfIdle() {
+        UnevenMachines machines = even(9, USUAL);
+        machines.speeds.put("n1", 0.5);
+        machines.offered = 0.1;
+        machines.run(300);
+
+        assertThat(machines.changes).isZero();
+    }
+
+    @Test
+    void aNodeThatHasJustStartedMayBeBusyForAWhile() {
+        UnevenMachines machines = even(9, USUAL);
+        machines.speeds.put("n1", 0.5);
+        machines.run(80);
+
+        assertThat(machines.changes).isZero();
+    }
+
+    /** As when they share one machine. */
+    @Test
+    void nodesThatTellOfOneChangingLoadAFewSecondsApartShiftNothing() {
+        PaperCluster cluster = new PaperCluster(6, 3);
+        for (int second = 0; second < 400; second++) {
+            for (int node = 1; node <= 6; node++) {
+                cluster.busyPercents.put("n" + node, 10 + 3 * Math.abs((second + node) % 60 - 30));
+            }
+            assertThat(cluster.plan()).isFalse();
+        }
+    }
+
+    @Test
+    void noLeadGoesToANodeThatLacksTheMemory() {
+        UnevenMachines machines = even(3, USUAL);
+        machines.speeds.put("n1", 0.4);
+        machines.cluster.spareMemory.putAll(Map.of("n2", 1L, "n3", 1L));
+        machines.cluster.leadBytes = _ -> PaperCluster.MEMORY_BYTES / 40;
+        machines.run(300);
+
+        assertThat(machines.cluster.state.policy().shifts()).isEmpty();
+    }
+
+    @Test
+    void noneOf258NewNodesLeadsTwoShardsOrHoldsFour() {
+        PaperCluster cluster = new PaperCluster(258, 3);
+        cluster.settle();
+
+        assertThat(leaders(cluster)).doesNotHaveDuplicates();
+        assertThat(cluster.state.topology().ledgers().stream()
+                        .flatMap(shard -> shard.placement().target().stream())
+                        .collect(groupingBy(node -> node, counting()))
+                        .values())
+                .allMatch(copies -> copies <= 3);
+    }
+
+    private static List<String> leaders(PaperCluster cluster) {
+        return cluster.state.topology().ledgers().stream()
+                .map(LedgerShard::placement)
+                .map(placement -> placement.target().getFirst())
+                .toList();
+    }
+
+    private static UnevenMachines even(int nodes, Costs costs) {
+        PaperCluster cluster = new PaperCluster(nodes, nodes % 3 == 0 ? 3 : 0);
+        cluster.settle();
+        return new UnevenMachines(cluster, costs, new Random(0));
+    }
+
+    /** One node in six has half to four fifths of the usual speed. */
+    private static UnevenMachines uneven(int nodes, int seed) {
+        Random random = new Random(seed * 0x9e37_79b9_7f4a_7c15L);
+        UnevenMachines machines = even(
+                nodes,
+                new Costs(
+                        random.nextDouble(0.1, 0.3),
+                        random.nextDouble(0.06, 0.24),
+                        random.nextDouble(0.05, 0.15),
+                        random.nextDouble(0.012, 0.05)));
+        machines.noise = 0.03;
+        for (int node = 1; node <= nodes; node++) {
+            machines.speeds.put(
+                    "n" + node, random.nextInt(6) == 0 ? random.nextDouble(0.5, 0.8) : random.nextDouble(0.85, 1.15));
+        }
+        return machines;
+    }
+}
