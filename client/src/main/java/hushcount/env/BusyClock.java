@@ -10,7 +10,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.function.DoubleSupplier;
 
-/** See {@link Environment#busyNanos}. Java knows of quotas, but counts as idle what a virtual machine's host takes. Thread-safe. */
+/** See {@link Environment#busyNanos}. Java knows of quotas, but leaves out the time that a virtual machine's host takes. Thread-safe. */
 final class BusyClock {
     private static final OperatingSystemMXBean SYSTEM = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
     private static final Path STATISTICS = Path.of("/proc/stat");
@@ -33,7 +33,7 @@ final class BusyClock {
     private long busyNanos;
 
     /**
-     * @param usedShare of the processors' time since it was last asked; negative if that is unknown
+     * @param usedShare of the time that the host has left the processors since it was last asked; negative if that is unknown
      * @param processNanos what the process has used of each of its processors. That says more if it is pinned to a few.
      */
     BusyClock(Clock clock, DoubleSupplier usedShare, LongSupplier processNanos, Path statistics) {
@@ -52,9 +52,10 @@ final class BusyClock {
         double stolenShare = (double) (ticks.stolen - before.stolen) / Math.max(1, ticks.all - before.all);
         long passedNanos = clock.nanoTime() - askedNanos;
         askedNanos += passedNanos;
+        double stolenNanos = passedNanos * stolenShare;
         long newlyUsedNanos = processNanos.getAsLong() - usedNanos;
         usedNanos += newlyUsedNanos;
-        double takenNanos = Math.max(newlyUsedNanos, passedNanos * usedShare.getAsDouble()) + passedNanos * stolenShare;
+        double takenNanos = Math.max(newlyUsedNanos, (passedNanos - stolenNanos) * usedShare.getAsDouble()) + stolenNanos;
         busyNanos += Math.min(passedNanos, Math.max(0, Math.round(takenNanos)));
         return busyNanos;
     }

@@ -18,7 +18,7 @@ class BusyClockTest implements Clock {
     @Test
     void whatTheHostTakesCountsAsBusy() throws IOException {
         Path statistics = Files.writeString(folder.resolve("stat"), "cpu  10 0 10 70 0 0 0 10 0 0\n");
-        BusyClock clock = new BusyClock(this, () -> 0.4, () -> 0, statistics);
+        BusyClock clock = new BusyClock(this, () -> 40.0 / 70, () -> 0, statistics);
         Files.writeString(statistics, "cpu  40 0 20 100 0 0 0 40 0 0\n");
         nanos = 1000;
 

@@ -60,17 +60,13 @@ public record Topology(
                 .collect(Collectors.toSet());
     }
 
-    /** The nodes that take or give up a copy of a shard, and the leaders that send one. */
+    /** The nodes that take or give up a copy of a ledger, and the leaders that send one. */
     public Set<String> copyingNodes() {
-        Stream<String> senders = ledgers.stream()
+        return ledgers.stream()
                 .map(LedgerShard::placement)
                 .filter(Placement::moving)
-                .map(placement -> placement.target().getFirst());
-        return Stream.concat(
-                        senders,
-                        Stream.concat(ledgers.stream().map(LedgerShard::placement), counters.stream())
-                                .filter(Placement::moving)
-                                .flatMap(move -> Stream.concat(move.arriving().stream(), move.leaving().stream())))
+                .flatMap(move -> Stream.of(move.arriving(), move.leaving(), move.members().subList(0, 1)))
+                .flatMap(List::stream)
                 .collect(Collectors.toSet());
     }
 

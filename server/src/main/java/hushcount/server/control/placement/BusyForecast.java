@@ -1,11 +1,13 @@
 package hushcount.server.control.placement;
 
+import java.util.LinkedHashMap;
+import java.util.Objects;
+import java.util.stream.Collectors;
 import hushcount.server.admin.NodeReport;
 import hushcount.server.control.reports.NodeReports;
 import hushcount.server.view.LedgerShard;
 import hushcount.server.identity.NodeAddress;
 import hushcount.server.view.Topology;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IntSummaryStatistics;
 import java.util.List;
@@ -23,53 +25,62 @@ final class BusyForecast {
     private static final double IDLE_COST = 1;
 
     /** A node's percent for each unit of cost, by its lowest and highest figure. */
-    private record Slowness(double least, double most) {}
+    private record Slowness(double least, double most) {
+        static Slowness of(IntSummaryStatistics percents, double cost) {
+            return new Slowness(wanted(percents.getMin()) / cost, wanted(percents.getMax()) / cost);
+        }
+
+        /** A node that is never idle puts work off, and would use more time than it has. */
+        private static double wanted(int percent) {
+            return percent >= 98 ? 105 : percent;
+        }
+    }
 
     private final Topology topology;
-    private final Map<String, Slowness> slowness = new HashMap<>();
+    private final Map<String, Slowness> slowness = new LinkedHashMap<>();
     private final Map<String, Double> costs = new HashMap<>();
-    private final List<String> nodes = new ArrayList<>();
     private final double mean;
 
     /** @param topology with this round's other changes */
     BusyForecast(Topology topology, List<NodeAddress> usable, NodeReports nodeReports) {
         this.topology = topology;
-        Map<String, Double> measuredLeadCosts = new HashMap<>();
+        Map<Integer, Double> shares = new HashMap<>();
         for (LedgerShard shard : topology.ledgers()) {
-            shard.placement().target().forEach(node -> add(node, costOf(Duty.LEDGER_COPY, shard.share())));
-            for (String node : shard.placement().members()) {
-                if (nodeReports.ledger(node, shard.id()).filter(NodeReport.LedgerCopy::leader).isPresent()) {
-                    measuredLeadCosts.merge(node, costOf(Duty.LEAD, shard.share()), Double::sum);
-                }
-            }
+            shares.put(shard.id(), shard.share());
+            List<String> members = shard.placement().target();
+            add(members.getFirst(), costOf(Duty.LEAD, shard.share()));
+            members.forEach(node -> add(node, costOf(Duty.LEDGER_COPY, shard.share())));
         }
         topology.counters()
                 .forEach(placement -> placement.target().forEach(node -> add(node, costOf(Duty.COUNTER_COPY, 1))));
+        List<NodeReport> reports = usable.stream()
+                .flatMap(node -> nodeReports.report(node.id()).stream())
+                .toList();
+        mean = reports.stream()
+                .map(report -> report.machine().busyPercent())
+                .filter(Objects::nonNull)
+                .collect(Collectors.averagingInt(percent -> percent));
         Set<String> copying = topology.copyingNodes();
-        double sum = 0;
-        int reporting = 0;
-        for (NodeAddress address : usable) {
-            String node = address.id();
-            Integer percent = nodeReports.report(node).map(report -> report.machine().busyPercent()).orElse(null);
-            if (percent != null) {
-                sum += percent;
-                reporting++;
-            }
-            IntSummaryStatistics range = nodeReports.busyPercent(node).orElse(null);
-            if (range != null && !copying.contains(node)) {
-                double cost = cost(node) + measuredLeadCosts.getOrDefault(node, 0.0);
-                slowness.put(node, new Slowness(range.getMin() / cost, range.getMax() / cost));
-                nodes.add(node);
-            }
+        for (NodeReport report : reports) {
+            nodeReports
+                    .busyPercent(report.node())
+                    .filter(_ -> !copying.contains(report.node()))
+                    .ifPresent(range -> slowness.put(report.node(), Slowness.of(range, presentCost(report, shares))));
         }
-        mean = sum / Math.max(1, reporting);
-        // A lead that a node has handed over by itself will come back to it.
-        topology.ledgers()
-                .forEach(shard -> add(shard.placement().target().getFirst(), costOf(Duty.LEAD, shard.share())));
     }
 
-    List<String> nodes() {
-        return nodes;
+    /** It differs from what is planned while a counter moves, or after a node has handed a lead over by itself. */
+    private double presentCost(NodeReport report, Map<Integer, Double> shares) {
+        double cost = IDLE_COST + costOf(Duty.COUNTER_COPY, report.counters().size());
+        for (NodeReport.LedgerCopy copy : report.ledgers()) {
+            double share = shares.getOrDefault(copy.shard(), 0.0);
+            cost += costOf(Duty.LEDGER_COPY, share) + (copy.leader() ? costOf(Duty.LEAD, share) : 0);
+        }
+        return cost;
+    }
+
+    Set<String> nodes() {
+        return slowness.keySet();
     }
 
     /** Of all nodes, as they report it now. */

@@ -40,7 +40,7 @@ final class ShiftPlanner {
     private static final double LEAST_RATIO = 1.1;
 
     /** A shift that undoes an earlier one must pay even if the work costs so many times more than is thought. */
-    private static final double DOUBT = 2;
+    private static final double DOUBT = 1.5;
 
     private static final Throttle ONE_AT_A_TIME = new Throttle(1, 2, 1);
 
@@ -111,9 +111,11 @@ final class ShiftPlanner {
         return busy.leastWith(node, 0) > Math.max(LEAST_PERCENT, LEAST_RATIO * busy.mean());
     }
 
-    /** A lead goes first: that copies no file, and no batch waits for a slow follower. */
+    /** A lead goes first: that copies no file, and no batch waits for a slow follower. So copies wait until its heirs are measured. */
     private Optional<Offer> bestOffer(String giver) {
-        return best(leadOffers(giver)).or(() -> best(Stream.concat(ledgerOffers(giver), counterOffers(giver))));
+        boolean awaitsHeir = leadOffers(giver).anyMatch(offer -> nodeReports.busyPercent(offer.to).isEmpty());
+        return best(leadOffers(giver))
+                .or(() -> best(awaitsHeir ? Stream.empty() : Stream.concat(ledgerOffers(giver), counterOffers(giver))));
     }
 
     private Optional<Offer> best(Stream<Offer> offers) {

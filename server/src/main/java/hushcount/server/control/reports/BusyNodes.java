@@ -43,7 +43,7 @@ final class BusyNodes {
 
     /**
      * @param reports of the nodes that are up
-     * @param copying the nodes that take, give up or send a copy
+     * @param copying the nodes that take, give up or send a ledger's copy
      */
     void watch(Collection<NodeReport> reports, Set<String> copying, long nowMillis) {
         stints.keySet().retainAll(reports.stream().map(NodeReport::node).collect(Collectors.toSet()));
