@@ -1,5 +1,6 @@
 package hushcount.server.control.placement;
 
+import hushcount.server.control.state.Duty;
 import java.util.LinkedHashMap;
 import java.util.Objects;
 import java.util.stream.Collectors;
@@ -18,7 +19,7 @@ import java.util.Set;
  * How busy each node would be with more or less work, in percent. It lasts for one round, and knows only the nodes that are measured.
  *
  * <p>A node's figure holds all that makes it slow or busy, such as its processor, its host, a hot key or a gateway's traffic. So the
- * {@linkplain Duty#cost costs} need only be rough: they say how far to go before the next measurement.
+ * {@linkplain #costOf costs} need only be rough: they say how far to go before the next measurement.
  */
 final class BusyForecast {
     /** The cost of a node that holds nothing. */
@@ -88,8 +89,14 @@ final class BusyForecast {
         return mean;
     }
 
+    /** Roughly the processor time that so much work takes, where an even weight of followed copies takes 1. */
     double costOf(Duty duty, double weight) {
-        return duty.cost * weight / duty.evenWeight(topology);
+        double evenCost = switch (duty) {
+            case LEAD -> 1.25;
+            case LEDGER_COPY -> 1;
+            case COUNTER_COPY -> 0.25;
+        };
+        return evenCost * weight / duty.evenWeight(topology);
     }
 
     double leastWith(String node, double moreCost) {

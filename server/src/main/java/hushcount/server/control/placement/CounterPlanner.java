@@ -1,5 +1,6 @@
 package hushcount.server.control.placement;
 
+import hushcount.server.control.state.Duty;
 import hushcount.server.admin.NodeReport.CounterCopy;
 import hushcount.server.admin.Space;
 import hushcount.server.control.placement.Mover.Cargo;

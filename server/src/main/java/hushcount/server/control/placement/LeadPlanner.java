@@ -1,5 +1,6 @@
 package hushcount.server.control.placement;
 
+import hushcount.server.control.state.Duty;
 import hushcount.server.admin.NodeReport.LedgerCopy;
 import hushcount.server.control.reports.NodeReports;
 import hushcount.server.view.LedgerShard;

@@ -1,5 +1,6 @@
 package hushcount.server.control.placement;
 
+import hushcount.server.control.state.Duty;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Tree;
 import hushcount.server.control.placement.Mover.Throttle;
@@ -80,7 +81,7 @@ public final class NodePool {
     Loads loads(Duty duty) {
         Loads loads = new Loads(forShards, cells, sizes);
         double evenWeight = duty.evenWeight(state.topology());
-        state.policy().shifts().forEach((node, shift) -> loads.add(node, duty.in(shift) * evenWeight));
+        state.policy().shifts().stream().filter(shift -> shift.duty() == duty).forEach(shift -> loads.add(shift.node(), shift.given() * evenWeight));
         return loads;
     }
 

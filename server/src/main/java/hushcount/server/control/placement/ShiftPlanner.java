@@ -1,5 +1,8 @@
 package hushcount.server.control.placement;
 
+import java.util.LinkedHashMap;
+import hushcount.server.view.Cells;
+import hushcount.server.control.state.Duty;
 import hushcount.server.control.placement.Mover.Cargo;
 import hushcount.server.control.placement.Mover.Throttle;
 import hushcount.server.control.reports.NodeReports;
@@ -26,7 +29,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Shifts leads and copies from the busiest nodes to idler ones. Every batch needs every shard, so the busiest node sets the rate.
  *
- * <p>Work does not go round in a ring, since a node takes it only if it will then still be clearly idler than the giver is now, and
+ * <p>A node takes work only if it will then still be clearly idler than the giver is now, and
  * both are measured anew before they give or take more. For example, a node at 90% gives its lead to a follower at 50%, which
  * expects 60% with it. Nodes that are all equally busy shift nothing, however busy they are.
  */
@@ -39,12 +42,17 @@ final class ShiftPlanner {
     /** A node gives work away only while it is so many times as busy as the mean, and as the taker would be. */
     private static final double LEAST_RATIO = 1.1;
 
-    /** A shift that undoes an earlier one must pay even if the work costs so many times more than is thought. */
+    /**
+     * A node that turns from giving to taking counts the work as so many times dearer, then 5 times, and then 38. So a ring ends even if
+     * the costs are far off, as for a shard with hot listeners.
+     */
     private static final double DOUBT = 1.5;
 
     private static final Throttle ONE_AT_A_TIME = new Throttle(1, 2, 1);
 
-    record Plan(List<LedgerShard> ledgers, List<Placement> counters, Map<String, Shift> shifts) {}
+    record Plan(List<LedgerShard> ledgers, List<Placement> counters, List<Shift> shifts) {}
+
+    private record Account(String node, Duty duty) {}
 
     /** @param at the shard's place in its list */
     private record Offer(Duty duty, int at, double weight, String from, String to) {}
@@ -54,7 +62,8 @@ final class ShiftPlanner {
     private final NodePool pool;
     private final List<LedgerShard> ledgers;
     private final List<Placement> counters;
-    private final Map<String, Shift> shifts;
+    private final Map<Account, Shift> shifts = new LinkedHashMap<>();
+    private final int minute;
     private final Predicate<LedgerShard> isHealthy;
     private final Function<LedgerShard, Cargo> cargo;
     private final BusyForecast busy;
@@ -79,8 +88,8 @@ final class ShiftPlanner {
         this.cargo = cargo;
         ledgers = new ArrayList<>(topology.ledgers());
         counters = new ArrayList<>(topology.counters());
-        shifts = new HashMap<>(state.policy().shifts());
-        shifts.keySet().removeIf(node -> topology.roster().node(node).isEmpty());
+        state.policy().shifts().stream().filter(shift -> pool.cells().cellOf(shift.node()) != Cells.NONE).forEach(this::record);
+        minute = state.progress().nextMinute();
         busy = new BusyForecast(topology, pool.forShards(), nodeReports);
         leads = new LeadPlanner(ledgers, nodeReports, pool);
         counterRules = new CounterPlanner(state, nodeReports, pool);
@@ -104,7 +113,7 @@ final class ShiftPlanner {
                 givers.add(giver);
             }
         }
-        return new Plan(List.copyOf(ledgers), List.copyOf(counters), shifts);
+        return new Plan(List.copyOf(ledgers), List.copyOf(counters), List.copyOf(shifts.values()));
     }
 
     private boolean isTooBusy(String node) {
@@ -163,8 +172,8 @@ final class ShiftPlanner {
     }
 
     private double takersPercent(Offer offer) {
-        boolean undoes = offer.duty.in(shifts.getOrDefault(offer.to, Shift.NONE)) > Loads.TOLERANCE;
-        return busy.mostWith(offer.to, cost(offer) * (undoes ? DOUBT : 1));
+        int turns = shiftOf(offer.to, offer.duty).taking(0, minute).turns();
+        return busy.mostWith(offer.to, cost(offer) * Math.pow(DOUBT, turns * turns));
     }
 
     private double cost(Offer offer) {
@@ -201,10 +210,18 @@ final class ShiftPlanner {
                 Math.round(busy.mostWith(offer.to, 0)));
         busy.add(offer.from, -cost(offer));
         busy.add(offer.to, cost(offer));
-        double evenShares = offer.weight / offer.duty.evenWeight(topology);
-        shifts.merge(offer.from, offer.duty.shiftOf(evenShares), Shift::plus);
-        shifts.merge(offer.to, offer.duty.shiftOf(-evenShares), Shift::plus);
+        double evenWeights = offer.weight / offer.duty.evenWeight(topology);
+        record(shiftOf(offer.from, offer.duty).giving(evenWeights, minute));
+        record(shiftOf(offer.to, offer.duty).taking(evenWeights, minute));
         return true;
+    }
+
+    private Shift shiftOf(String node, Duty duty) {
+        return shifts.getOrDefault(new Account(node, duty), Shift.none(node, duty));
+    }
+
+    private void record(Shift shift) {
+        shifts.put(new Account(shift.node(), shift.duty()), shift);
     }
 
     private boolean begin(Offer offer) {

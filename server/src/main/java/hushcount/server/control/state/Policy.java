@@ -1,8 +1,5 @@
 package hushcount.server.control.state;
 
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.Collections;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
@@ -27,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param doubtAnsweredIndex the entry of the log by which an operator last ended a halt for copies or a rollback
  * @param expiryWaitMinutes how much longer no day may expire; see {@code ExpiryGuard}
  * @param formerRetention from a backup
- * @param shifts by node; none below level 7
+ * @param shifts none below level 7
  */
 public record Policy(
         Settings settings,
@@ -40,7 +37,7 @@ public record Policy(
         @JsonSetter(nulls = Nulls.AS_EMPTY) long doubtAnsweredIndex,
         @JsonSetter(nulls = Nulls.AS_EMPTY) int expiryWaitMinutes,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable FormerRetention formerRetention,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Shift> shifts) {
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Shift> shifts) {
     public static final long NEVER = 0;
 
     public Policy {
@@ -49,12 +46,12 @@ public record Policy(
                 .filter(node -> !draining.contains(node))
                 .toList();
         revokedTokens = Objects.requireNonNullElse(revokedTokens, List.of());
-        shifts = Collections.unmodifiableMap(new TreeMap<>(Objects.requireNonNullElse(shifts, Map.of())));
+        shifts = Objects.requireNonNullElse(shifts, List.of());
     }
 
     public static Policy first(Settings settings, int nextLedgerId) {
         return new Policy(
-                settings, Instant.EPOCH, nextLedgerId, List.of(), List.of(), List.of(), List.of(), NEVER, 0, null, Map.of());
+                settings, Instant.EPOCH, nextLedgerId, List.of(), List.of(), List.of(), List.of(), NEVER, 0, null, List.of());
     }
 
     public Policy with(Settings changed, Instant time) {
@@ -181,7 +178,7 @@ public record Policy(
                 shifts);
     }
 
-    public Policy withShifts(Map<String, Shift> changed) {
+    public Policy withShifts(List<Shift> changed) {
         return new Policy(settings, settingsChanged, nextLedgerId, draining, revokedMembers, removed, revokedTokens, doubtAnsweredIndex, expiryWaitMinutes, formerRetention, changed);
     }
 

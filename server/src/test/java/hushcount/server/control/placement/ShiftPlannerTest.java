@@ -68,6 +68,21 @@ class ShiftPlannerTest {
         assertThat(machines.rate()).isGreaterThanOrEqualTo(firstRate);
     }
 
+    @ParameterizedTest
+    @ValueSource(doubles = {2, 3, 5, 20})
+    void aShardWithHotListenersIsNotPassedRound(double heat) {
+        UnevenMachines machines = even(12, USUAL);
+        machines.heat.put(1, heat);
+        double firstRate = machines.rate();
+        machines.run(1200);
+        int changes = machines.changes;
+        machines.run(1200);
+
+        System.out.println("X " + heat + " " + firstRate + " " + machines.rate() + " " + changes + " " + machines.medianIdleShare());
+        assertThat(machines.changes).isEqualTo(changes);
+        assertThat(machines.rate()).isGreaterThan(1.1 * firstRate);
+    }
+
     @Test
     void besideOneNodeOfHalfTheSpeedTheClusterKeeps84PercentOfItsRate() {
         UnevenMachines machines = even(10, new Costs(0, 0.1, 0.1, 0.025));

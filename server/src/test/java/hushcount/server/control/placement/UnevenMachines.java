@@ -20,6 +20,10 @@ final class UnevenMachines {
 
     final PaperCluster cluster;
     final Map<String, Double> speeds = new HashMap<>();
+
+    /** For each ledger named, how many times the usual work its lead is, because of a few listeners. */
+    final Map<Integer, Double> heat = new HashMap<>();
+
     double offered = Double.POSITIVE_INFINITY;
 
     /** How far a figure may be off, as a part of it. */
@@ -96,7 +100,7 @@ final class UnevenMachines {
         for (LedgerShard shard : topology.ledgers()) {
             double evenShares = shard.share() * nodes.size();
             List<String> members = shard.placement().target();
-            work.merge(members.getFirst(), costs.lead * evenShares, Double::sum);
+            work.merge(members.getFirst(), costs.lead * evenShares * heat.getOrDefault(shard.id(), 1.0), Double::sum);
             members.forEach(node -> work.merge(node, costs.ledgerCopy * evenShares, Double::sum));
         }
         double counterCost = costs.counterCopy * nodes.size() / topology.counters().size();
