@@ -1,5 +1,6 @@
 package hushcount.server.admin;
 
+import java.util.Map;
 import java.time.Duration;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import hushcount.server.view.ClockOffset;
@@ -58,21 +59,29 @@ public record NodeReport(
      *
      * @param diskBytes of its whole disk or quota
      * @param workNanos unused, but 6.0.0 needs the field
-     * @param busyPercent of its processors' time in the last {@link #BUSY_SPAN}; null until that is measured, and below level 7
+     * @param load null until that is measured, and below level 7
      */
     public record Machine(
             int processors,
             long diskBytes,
             long workNanos,
-            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer busyPercent) {
-        public static final Duration BUSY_SPAN = Duration.ofSeconds(30);
-
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Load load) {
         /** One core and 32 GiB of disk. */
         public static final Machine SMALL = new Machine(1, 32L << 30, null);
 
-        public Machine(int processors, long diskBytes, @Nullable Integer busyPercent) {
-            this(processors, diskBytes, 0, busyPercent);
+        public Machine(int processors, long diskBytes, @Nullable Load load) {
+            this(processors, diskBytes, 0, load);
         }
+    }
+
+    /**
+     * What the machine did in the last {@link #SPAN}.
+     *
+     * @param busyPercent of its processors' time
+     * @param judgedEvents by ledger shard, for those of which it judged any
+     */
+    public record Load(int busyPercent, Map<Integer, Long> judgedEvents) {
+        public static final Duration SPAN = Duration.ofSeconds(30);
     }
 
     /**

@@ -110,11 +110,9 @@ public final class Services implements AutoCloseable {
         permit = new FoundingPermit(directory);
         disk = DiskGuard.of(data);
         processors = env.processors();
-        busyGauge = new BusyGauge(env, env::busyNanos);
         diskProbe = new DiskProbe(env, data.resolve("probe"));
         try {
             running.keep(new Worker(env, "disk-probe", diskProbe::probe)).start();
-            running.keep(new Worker(env, "busy-gauge", Urgency.RELEASE, busyGauge::sample)).start();
             FileCopier copier = running.keep(new FileCopier(env, peers));
             raft = running.keep(replicas.open(data.resolve("raft"), copier));
             rosters = new RosterKeeper(config, directory.roster(), peers, addressBook);
@@ -214,6 +212,8 @@ public final class Services implements AutoCloseable {
                     buckets,
                     metrics));
             controller.heed(continuous);
+            busyGauge = new BusyGauge(env, env::busyNanos, ledger::judgedEvents);
+            running.keep(new Worker(env, "busy-gauge", Urgency.RELEASE, busyGauge::sample)).start();
         } catch (IOException | RuntimeException e) {
             running.close();
             throw e;
@@ -255,7 +255,7 @@ public final class Services implements AutoCloseable {
     private NodeReport.Machine machine() {
         View view = link.current();
         boolean isRead = view != null && !view.topology().roster().level().admitsRelease6();
-        return new NodeReport.Machine(processors, disk.totalBytes(), isRead ? busyGauge.percent() : null);
+        return new NodeReport.Machine(processors, disk.totalBytes(), isRead ? busyGauge.load() : null);
     }
 
     private NodeReport.@Nullable Unanswered unanswered() {

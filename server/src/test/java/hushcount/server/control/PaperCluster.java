@@ -98,7 +98,7 @@ public final class PaperCluster {
     public final Map<String, Integer> sizes = new HashMap<>();
 
     /** The nodes that are not named have not measured it. */
-    public final Map<String, Integer> busyPercents = new HashMap<>();
+    public final Map<String, NodeReport.Load> loads = new HashMap<>();
 
     /** What each counter copy takes of that memory. */
     public long counterCopyBytes;
@@ -235,7 +235,7 @@ public final class PaperCluster {
                         fullDisks.contains(node),
                         failedDisks.contains(node),
                         ClockOffset.NONE,
-                        new NodeReport.Machine(size, size * (32L << 30), busyPercents.get(node)),
+                        new NodeReport.Machine(size, size * (32L << 30), loads.get(node)),
                         memory,
                         crowded.contains(node)
                                 ? Space.NONE

@@ -2,6 +2,8 @@ package hushcount.server.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Map;
+import hushcount.server.admin.NodeReport.Load;
 import hushcount.env.Clock;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -9,18 +11,18 @@ import org.junit.jupiter.api.Test;
 class BusyGaugeTest implements Clock {
     private long nanos;
     private long busyNanos;
-    private final BusyGauge gauge = new BusyGauge(this, () -> busyNanos);
+    private final BusyGauge gauge = new BusyGauge(this, () -> busyNanos, () -> Map.of(1, nanos / 1_000_000_000, 2, 7L));
 
     @Test
     void itTellsOfTheLastHalfMinuteOnceItHasSeenAllOfThat() {
         run(55, 1);
-        assertThat(gauge.percent()).isNull();
+        assertThat(gauge.load()).isNull();
         run(10, 1);
-        assertThat(gauge.percent()).isEqualTo(100);
+        assertThat(gauge.load()).isEqualTo(new Load(100, Map.of(1, 30L)));
         run(20, 0.2);
-        assertThat(gauge.percent()).isEqualTo(60);
+        assertThat(gauge.load()).isEqualTo(new Load(60, Map.of(1, 30L)));
         run(15, 0.2);
-        assertThat(gauge.percent()).isEqualTo(20);
+        assertThat(gauge.load()).isEqualTo(new Load(20, Map.of(1, 30L)));
     }
 
     private void run(int seconds, double busyShare) {

@@ -3,7 +3,6 @@ package hushcount.server.control.placement;
 import hushcount.server.control.state.Duty;
 import java.util.LinkedHashMap;
 import java.util.Objects;
-import java.util.stream.Collectors;
 import hushcount.server.admin.NodeReport;
 import hushcount.server.control.reports.NodeReports;
 import hushcount.server.view.LedgerShard;
@@ -41,41 +40,46 @@ final class BusyForecast {
     private final Map<String, Slowness> slowness = new LinkedHashMap<>();
     private final Map<String, Double> costs = new HashMap<>();
     private final double mean;
+    private final ShardHeat heat;
 
     /** @param topology with this round's other changes */
     BusyForecast(Topology topology, List<NodeAddress> usable, NodeReports nodeReports) {
         this.topology = topology;
-        Map<Integer, Double> shares = new HashMap<>();
+        List<NodeReport> reports = usable.stream()
+                .flatMap(node -> nodeReports.report(node.id()).stream())
+                .toList();
+        List<NodeReport.Load> loads = reports.stream()
+                .map(report -> report.machine().load())
+                .filter(Objects::nonNull)
+                .toList();
+        mean = loads.stream().mapToInt(NodeReport.Load::busyPercent).average().orElse(0);
+        heat = new ShardHeat(topology.ledgers(), loads);
+        Map<Integer, LedgerShard> shards = new HashMap<>();
         for (LedgerShard shard : topology.ledgers()) {
-            shares.put(shard.id(), shard.share());
+            shards.put(shard.id(), shard);
             List<String> members = shard.placement().target();
-            add(members.getFirst(), costOf(Duty.LEAD, shard.share()));
+            add(members.getFirst(), costOfLeading(shard));
             members.forEach(node -> add(node, costOf(Duty.LEDGER_COPY, shard.share())));
         }
         topology.counters()
                 .forEach(placement -> placement.target().forEach(node -> add(node, costOf(Duty.COUNTER_COPY, 1))));
-        List<NodeReport> reports = usable.stream()
-                .flatMap(node -> nodeReports.report(node.id()).stream())
-                .toList();
-        mean = reports.stream()
-                .map(report -> report.machine().busyPercent())
-                .filter(Objects::nonNull)
-                .collect(Collectors.averagingInt(percent -> percent));
         Set<String> copying = topology.copyingNodes();
         for (NodeReport report : reports) {
             nodeReports
                     .busyPercent(report.node())
                     .filter(_ -> !copying.contains(report.node()))
-                    .ifPresent(range -> slowness.put(report.node(), Slowness.of(range, presentCost(report, shares))));
+                    .ifPresent(range -> slowness.put(report.node(), Slowness.of(range, presentCost(report, shards))));
         }
     }
 
     /** It differs from what is planned while a counter moves, or after a node has handed a lead over by itself. */
-    private double presentCost(NodeReport report, Map<Integer, Double> shares) {
+    private double presentCost(NodeReport report, Map<Integer, LedgerShard> shards) {
         double cost = IDLE_COST + costOf(Duty.COUNTER_COPY, report.counters().size());
         for (NodeReport.LedgerCopy copy : report.ledgers()) {
-            double share = shares.getOrDefault(copy.shard(), 0.0);
-            cost += costOf(Duty.LEDGER_COPY, share) + (copy.leader() ? costOf(Duty.LEAD, share) : 0);
+            LedgerShard shard = shards.get(copy.shard());
+            if (shard != null) {
+                cost += costOf(Duty.LEDGER_COPY, shard.share()) + (copy.leader() ? costOfLeading(shard) : 0);
+            }
         }
         return cost;
     }
@@ -97,6 +101,10 @@ final class BusyForecast {
             case COUNTER_COPY -> 0.25;
         };
         return evenCost * weight / duty.evenWeight(topology);
+    }
+
+    double costOfLeading(LedgerShard shard) {
+        return costOf(Duty.LEAD, shard.share()) * heat.of(shard);
     }
 
     double leastWith(String node, double moreCost) {

@@ -40,7 +40,7 @@ final class NodeSizes {
         }
     }
 
-    private static double median(DoubleStream values) {
+    static double median(DoubleStream values) {
         double[] sorted = values.sorted().toArray();
         return sorted.length == 0 ? 1 : sorted[(sorted.length - 1) / 2];
     }

@@ -44,7 +44,7 @@ final class ShiftPlanner {
 
     /**
      * A node that turns from giving to taking counts the work as so many times dearer, then 5 times, and then 38. So a ring ends even if
-     * the costs are far off, as for a shard with hot listeners.
+     * the costs are far off.
      */
     private static final double DOUBT = 1.5;
 
@@ -177,7 +177,7 @@ final class ShiftPlanner {
     }
 
     private double cost(Offer offer) {
-        return busy.costOf(offer.duty, offer.weight);
+        return offer.duty == Duty.LEAD ? busy.costOfLeading(ledgers.get(offer.at)) : busy.costOf(offer.duty, offer.weight);
     }
 
     /** A shard changes once in a round. */

@@ -49,16 +49,16 @@ final class BusyNodes {
         stints.keySet().retainAll(reports.stream().map(NodeReport::node).collect(Collectors.toSet()));
         for (NodeReport report : reports) {
             Work work = Work.of(report);
-            Integer percent = report.machine().busyPercent();
+            NodeReport.Load load = report.machine().load();
             Stint stint = stints.get(report.node());
-            if (stint == null || percent == null || copying.contains(report.node()) || !stint.work.equals(work)) {
+            if (stint == null || load == null || copying.contains(report.node()) || !stint.work.equals(work)) {
                 long fromMillis = Math.max(
-                        nowMillis + NodeReport.Machine.BUSY_SPAN.toMillis(),
+                        nowMillis + NodeReport.Load.SPAN.toMillis(),
                         stint == null ? nowMillis + WARMING_UP_MILLIS - RANGE_MILLIS : stint.fromMillis);
                 stints.put(report.node(), new Stint(work, fromMillis, new ArrayDeque<>()));
             } else if (nowMillis >= stint.fromMillis) {
                 stint.figures.removeIf(figure -> nowMillis - figure.atMillis > RANGE_MILLIS);
-                stint.figures.add(new Figure(nowMillis, percent));
+                stint.figures.add(new Figure(nowMillis, load.busyPercent()));
             }
         }
     }

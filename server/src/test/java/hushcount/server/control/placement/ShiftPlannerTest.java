@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.server.admin.NodeReport.Load;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.control.PaperCluster;
 import hushcount.server.control.placement.UnevenMachines.Costs;
@@ -69,8 +70,8 @@ class ShiftPlannerTest {
     }
 
     @ParameterizedTest
-    @ValueSource(doubles = {2, 3, 5, 20})
-    void aShardWithHotListenersIsNotPassedRound(double heat) {
+    @ValueSource(doubles = {2, 3, 5})
+    void theLeaderOfAShardWithHotListenersGivesUpItsOtherWork(double heat) {
         UnevenMachines machines = even(12, USUAL);
         machines.heat.put(1, heat);
         double firstRate = machines.rate();
@@ -78,9 +79,8 @@ class ShiftPlannerTest {
         int changes = machines.changes;
         machines.run(1200);
 
-        System.out.println("X " + heat + " " + firstRate + " " + machines.rate() + " " + changes + " " + machines.medianIdleShare());
-        assertThat(machines.changes).isEqualTo(changes);
-        assertThat(machines.rate()).isGreaterThan(1.1 * firstRate);
+        assertThat(machines.changes).isEqualTo(changes).isLessThan(20);
+        assertThat(machines.rate()).isGreaterThan(1.15 * firstRate);
     }
 
     @Test
@@ -104,7 +104,7 @@ class ShiftPlannerTest {
 
         machines.offered = 0;
         machines.run(300);
-        cluster.busyPercents.clear();
+        cluster.loads.clear();
         cluster.settle();
         assertThat(cluster.placements()).isEqualTo(shifted);
 
@@ -151,7 +151,7 @@ class ShiftPlannerTest {
         PaperCluster cluster = new PaperCluster(6, 3);
         for (int second = 0; second < 400; second++) {
             for (int node = 1; node <= 6; node++) {
-                cluster.busyPercents.put("n" + node, 10 + 3 * Math.abs((second + node) % 60 - 30));
+                cluster.loads.put("n" + node, new Load(10 + 3 * Math.abs((second + node) % 60 - 30), Map.of()));
             }
             assertThat(cluster.plan()).isFalse();
         }

@@ -1,5 +1,8 @@
 package hushcount.server.control.placement;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toMap;
+import hushcount.server.admin.NodeReport.Load;
 import hushcount.server.control.PaperCluster;
 import hushcount.server.view.LedgerShard;
 import hushcount.server.identity.NodeAddress;
@@ -49,13 +52,17 @@ final class UnevenMachines {
             if (lastHalfMinute.size() > 10) {
                 lastHalfMinute.remove();
             }
+            Map<String, Map<Integer, Long>> judged = cluster.state.topology().ledgers().stream()
+                    .collect(groupingBy(
+                            shard -> shard.placement().target().getFirst(),
+                            toMap(LedgerShard::id, shard -> Math.round(1e6 * shard.share() * heatOf(shard)))));
             for (String node : lastHalfMinute.getLast().keySet()) {
                 double share = lastHalfMinute.stream()
                         .mapToDouble(shares -> shares.getOrDefault(node, 0.0))
                         .average()
                         .orElseThrow();
                 double seen = share * (1 + noise * random.nextDouble(-1, 1));
-                cluster.busyPercents.put(node, Math.clamp(Math.round(100 * seen), 0, 100));
+                cluster.loads.put(node, new Load(Math.clamp(Math.round(100 * seen), 0, 100), judged.getOrDefault(node, Map.of())));
             }
             List<Placement> before = cluster.placements();
             cluster.pass(2000);
@@ -88,6 +95,10 @@ final class UnevenMachines {
         return shares;
     }
 
+    private double heatOf(LedgerShard shard) {
+        return heat.getOrDefault(shard.id(), 1.0);
+    }
+
     private double speedOf(String node) {
         return speeds.getOrDefault(node, 1.0);
     }
@@ -100,7 +111,7 @@ final class UnevenMachines {
         for (LedgerShard shard : topology.ledgers()) {
             double evenShares = shard.share() * nodes.size();
             List<String> members = shard.placement().target();
-            work.merge(members.getFirst(), costs.lead * evenShares * heat.getOrDefault(shard.id(), 1.0), Double::sum);
+            work.merge(members.getFirst(), costs.lead * evenShares * heatOf(shard), Double::sum);
             members.forEach(node -> work.merge(node, costs.ledgerCopy * evenShares, Double::sum));
         }
         double counterCost = costs.counterCopy * nodes.size() / topology.counters().size();
