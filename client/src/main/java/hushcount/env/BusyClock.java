@@ -10,7 +10,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.function.DoubleSupplier;
 
-/** See {@link Environment#busyNanos}. Java knows of quotas, but leaves out the time that a virtual machine's host takes. Thread-safe. */
+/** See {@link Environment#machineBusyNanos}. Java knows of quotas, but leaves out the time that a virtual machine's host takes. Thread-safe. */
 final class BusyClock {
     private static final OperatingSystemMXBean SYSTEM = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
     private static final Path STATISTICS = Path.of("/proc/stat");

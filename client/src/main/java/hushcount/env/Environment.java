@@ -59,7 +59,7 @@ public interface Environment extends Clock {
      * A clock that runs as fast as the processors are busy: with this process, the system, other programs, or the host's other
      * guests. Under a quota, it goes by the part of that which is used. Ask every few seconds.
      */
-    long busyNanos();
+    long machineBusyNanos();
 
     /** The same without the machine's other programs. */
     long ownBusyNanos();

@@ -113,7 +113,7 @@ final class SystemEnvironment implements Environment {
     }
 
     @Override
-    public long busyNanos() {
+    public long machineBusyNanos() {
         return BusyClock.OF_MACHINE.nanos();
     }
 

@@ -212,7 +212,7 @@ public final class Services implements AutoCloseable {
                     buckets,
                     metrics));
             controller.heed(continuous);
-            busyGauge = new BusyGauge(env, env::busyNanos, ledger::judgedEvents);
+            busyGauge = new BusyGauge(env, env::machineBusyNanos, ledger::judgedEvents);
             running.keep(new Worker(env, "busy-gauge", Urgency.RELEASE, busyGauge::sample)).start();
         } catch (IOException | RuntimeException e) {
             running.close();

@@ -150,11 +150,11 @@ public final class SimulatedProcess implements Environment {
 
     @Override
     public long ownBusyNanos() {
-        return busyNanos();
+        return machineBusyNanos();
     }
 
     @Override
-    public long busyNanos() {
+    public long machineBusyNanos() {
         return machine.busyNanos / processors();
     }
 
