@@ -3,11 +3,13 @@ package hushcount.rpc;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import hushcount.env.Urgency;
 import hushcount.rpc.HandshakeQueue.Stage;
 import java.nio.channels.ClosedChannelException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -44,8 +46,17 @@ class HandshakeTest {
     }
 
     @Test
+    void aFewHandshakesRankWithTheVerdictsAndAStormDoesNot() {
+        add(Stage.DIALLING, "one");
+        assertThat(queue.urgency()).isEqualTo(Urgency.VERDICT);
+
+        IntStream.range(0, 50).forEach(_ -> add(Stage.ANSWERING, "another"));
+        assertThat(queue.urgency()).isEqualTo(Urgency.BULK);
+    }
+
+    @Test
     void abandoningEndsTheWaitForAStepAndRefusesFurtherOnes() {
-        Handshake handshake = new Handshake(true);
+        Handshake handshake = new Handshake(HandshakeQueue.SHARED, true);
         CompletableFuture<Void> end = new CompletableFuture<>();
 
         assertThatThrownBy(() -> handshake.compute(() -> {

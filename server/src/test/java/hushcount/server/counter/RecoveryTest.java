@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hushcount.privacy.Parameters;
+import hushcount.server.admin.NodeReport.CounterCopy;
 import hushcount.server.counter.file.DamageException;
 import hushcount.server.counter.query.KeyFilter;
 import hushcount.server.counter.query.UnavailableException;
@@ -30,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -72,6 +74,23 @@ class RecoveryTest {
         NODES.forEach(cluster::start);
         cluster.playThrough(MORNING);
         new Expect(cluster, DAY).everySeries();
+    }
+
+    @Test
+    void noCopyLoadsWhileTheLedgersNeedTheCore() {
+        var ledgersAreBusy = new AtomicBoolean(true);
+        var rounds = new AtomicInteger();
+        cluster.loadsWait = () -> rounds.incrementAndGet() > 0 && ledgersAreBusy.get();
+        cluster.stop("n1");
+        cluster.start("n1");
+
+        await("the copies", () -> cluster.service("n1").report().size() == CounterCluster.SHARDS);
+        int before = rounds.get();
+        await("more rounds", () -> rounds.get() > before + 3);
+        assertThat(cluster.service("n1").report()).noneMatch(CounterCopy::current);
+
+        ledgersAreBusy.set(false);
+        cluster.awaitWhole();
     }
 
     @Test

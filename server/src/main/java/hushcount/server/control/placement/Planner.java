@@ -59,6 +59,7 @@ public final class Planner {
     private final NodeSizes sizes;
     private final double allSizes;
     private final SplitPace splits;
+    private final boolean catchesUp;
     private int nextLedgerId;
 
     private Planner(ControllerState state, NodeReports nodeReports) {
@@ -76,6 +77,7 @@ public final class Planner {
                 .sum();
         this.splits = new SplitPace(
                 state.topology().ledgers(), nodeReports, state.progress().nextMinute());
+        this.catchesUp = MassRestart.isUnderWay(state.topology(), nodeReports);
         this.nextLedgerId = state.policy().nextLedgerId();
     }
 
@@ -393,7 +395,8 @@ public final class Planner {
     }
 
     private boolean healthy(LedgerShard shard) {
-        return !shard.placement().moving()
+        return !catchesUp
+                && !shard.placement().moving()
                 && !nodeReports.isAnyUnderMaintenance()
                 && shard.splitChild() == 0
                 && shard.rescue() == null
