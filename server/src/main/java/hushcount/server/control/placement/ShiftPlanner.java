@@ -102,7 +102,7 @@ final class ShiftPlanner {
         // Only a node that takes work changes while it waits in the queue, and it has its turn in a later round.
         Map<String, Double> turns = new HashMap<>();
         Queue<String> givers = new PriorityQueue<>(Comparator.comparingDouble(node -> -turns.getOrDefault(node, 0.0)));
-        if (!nodeReports.isAnyUnderMaintenance()) {
+        if (!nodeReports.isAnyUnderMaintenance() && !MassRestart.isUnderWay(topology, nodeReports)) {
             busy.nodes().forEach(node -> turns.put(node, busy.leastWith(node, 0)));
             busy.nodes().stream().filter(this::isTooBusy).forEach(givers::add);
         }
