@@ -1,6 +1,5 @@
 package hushcount.env;
 
-import java.util.function.LongSupplier;
 import com.sun.management.OperatingSystemMXBean;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -9,14 +8,18 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.function.DoubleSupplier;
+import java.util.function.LongSupplier;
 
 /** See {@link Environment#machineBusyNanos}. Java knows of quotas, but leaves out the time that a virtual machine's host takes. Thread-safe. */
 final class BusyClock {
-    private static final OperatingSystemMXBean SYSTEM = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+    private static final OperatingSystemMXBean SYSTEM =
+            ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
     private static final Path STATISTICS = Path.of("/proc/stat");
 
-    static final BusyClock OF_MACHINE = new BusyClock(Environment.SYSTEM, SYSTEM::getCpuLoad, BusyClock::processNanos, STATISTICS);
-    static final BusyClock OF_PROCESS = new BusyClock(Environment.SYSTEM, SYSTEM::getProcessCpuLoad, BusyClock::processNanos, STATISTICS);
+    static final BusyClock OF_MACHINE =
+            new BusyClock(Environment.SYSTEM, SYSTEM::getCpuLoad, BusyClock::processNanos, STATISTICS);
+    static final BusyClock OF_PROCESS =
+            new BusyClock(Environment.SYSTEM, SYSTEM::getProcessCpuLoad, BusyClock::processNanos, STATISTICS);
 
     /** The kinds of time in that file that add up to all of it. The last is what the host took. */
     private static final int KINDS = 8;
@@ -55,7 +58,8 @@ final class BusyClock {
         double stolenNanos = passedNanos * stolenShare;
         long newlyUsedNanos = processNanos.getAsLong() - usedNanos;
         usedNanos += newlyUsedNanos;
-        double takenNanos = Math.max(newlyUsedNanos, (passedNanos - stolenNanos) * usedShare.getAsDouble()) + stolenNanos;
+        double takenNanos =
+                Math.max((double) newlyUsedNanos, (passedNanos - stolenNanos) * usedShare.getAsDouble()) + stolenNanos;
         busyNanos += Math.min(passedNanos, Math.max(0, Math.round(takenNanos)));
         return busyNanos;
     }
