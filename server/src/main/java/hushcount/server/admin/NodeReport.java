@@ -1,11 +1,11 @@
 package hushcount.server.admin;
 
-import java.util.Map;
-import java.time.Duration;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import hushcount.server.view.ClockOffset;
 import hushcount.server.view.NodeMemory;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -65,7 +65,9 @@ public record NodeReport(
             int processors,
             long diskBytes,
             long workNanos,
-            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Load load) {
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            Load load) {
         /** One core and 32 GiB of disk. */
         public static final Machine SMALL = new Machine(1, 32L << 30, null);
 

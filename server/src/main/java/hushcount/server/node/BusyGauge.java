@@ -21,7 +21,8 @@ final class BusyGauge {
             Map<Integer, Long> judged = new TreeMap<>(judgedEvents);
             judged.replaceAll((shard, events) -> events - first.judgedEvents.getOrDefault(shard, 0L));
             judged.values().removeIf(events -> events <= 0);
-            return new Load(Math.clamp(100 * (busyNanos - first.busyNanos) / (atNanos - first.atNanos), 0, 100), judged);
+            return new Load(
+                    Math.clamp(100 * (busyNanos - first.busyNanos) / (atNanos - first.atNanos), 0, 100), judged);
         }
     }
 

@@ -1,7 +1,7 @@
 package hushcount.server.node;
 
-import hushcount.env.Urgency;
 import hushcount.env.Environment;
+import hushcount.env.Urgency;
 import hushcount.server.admin.NodeRelease;
 import hushcount.server.admin.NodeReport;
 import hushcount.server.backup.SealedBackups;
@@ -221,7 +221,8 @@ public final class Services implements AutoCloseable {
                     metrics));
             controller.heed(continuous);
             busyGauge = new BusyGauge(env, env::machineBusyNanos, ledger::judgedEvents);
-            running.keep(new Worker(env, "busy-gauge", Urgency.RELEASE, busyGauge::sample)).start();
+            running.keep(new Worker(env, "busy-gauge", Urgency.RELEASE, busyGauge::sample))
+                    .start();
         } catch (IOException | RuntimeException e) {
             running.close();
             throw e;

@@ -65,7 +65,8 @@ public record Topology(
         return ledgers.stream()
                 .map(LedgerShard::placement)
                 .filter(Placement::moving)
-                .flatMap(move -> Stream.of(move.arriving(), move.leaving(), move.members().subList(0, 1)))
+                .flatMap(move -> Stream.of(
+                        move.arriving(), move.leaving(), move.members().subList(0, 1)))
                 .flatMap(List::stream)
                 .collect(Collectors.toSet());
     }

@@ -2,10 +2,10 @@ package hushcount.server.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Map;
-import hushcount.server.admin.NodeReport.Load;
 import hushcount.env.Clock;
+import hushcount.server.admin.NodeReport.Load;
 import java.time.Duration;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class BusyGaugeTest implements Clock {

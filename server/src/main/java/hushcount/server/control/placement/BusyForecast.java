@@ -1,17 +1,17 @@
 package hushcount.server.control.placement;
 
-import hushcount.server.control.state.Duty;
-import java.util.LinkedHashMap;
-import java.util.Objects;
 import hushcount.server.admin.NodeReport;
 import hushcount.server.control.reports.NodeReports;
-import hushcount.server.view.LedgerShard;
+import hushcount.server.control.state.Duty;
 import hushcount.server.identity.NodeAddress;
+import hushcount.server.view.LedgerShard;
 import hushcount.server.view.Topology;
 import java.util.HashMap;
 import java.util.IntSummaryStatistics;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 
 /**

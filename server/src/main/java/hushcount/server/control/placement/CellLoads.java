@@ -1,9 +1,9 @@
 package hushcount.server.control.placement;
 
-import java.util.Arrays;
 import hushcount.server.identity.NodeAddress;
 import hushcount.server.view.Cells;
 import hushcount.server.view.Placement;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;

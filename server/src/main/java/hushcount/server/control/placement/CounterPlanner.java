@@ -1,6 +1,5 @@
 package hushcount.server.control.placement;
 
-import hushcount.server.control.state.Duty;
 import hushcount.server.admin.NodeReport.CounterCopy;
 import hushcount.server.admin.Space;
 import hushcount.server.control.placement.Mover.Cargo;
@@ -8,6 +7,7 @@ import hushcount.server.control.placement.Mover.Throttle;
 import hushcount.server.control.reports.NodeReports;
 import hushcount.server.control.state.ControllerCopies;
 import hushcount.server.control.state.ControllerState;
+import hushcount.server.control.state.Duty;
 import hushcount.server.identity.NodeAddress;
 import hushcount.server.view.Placement;
 import hushcount.server.view.Topology;

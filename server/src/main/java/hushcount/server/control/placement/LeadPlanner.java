@@ -1,8 +1,8 @@
 package hushcount.server.control.placement;
 
-import hushcount.server.control.state.Duty;
 import hushcount.server.admin.NodeReport.LedgerCopy;
 import hushcount.server.control.reports.NodeReports;
+import hushcount.server.control.state.Duty;
 import hushcount.server.view.LedgerShard;
 import hushcount.server.view.Placement;
 import java.util.ArrayDeque;

@@ -3,7 +3,6 @@ package hushcount.server.control.placement;
 import hushcount.server.admin.NodeReport;
 import hushcount.server.admin.Space;
 import hushcount.server.control.reports.NodeReports;
-import hushcount.server.identity.NodeAddress;
 import hushcount.server.view.Cells;
 import hushcount.server.view.Placement;
 import java.util.Comparator;

@@ -1,11 +1,11 @@
 package hushcount.server.control.placement;
 
-import hushcount.server.control.state.Duty;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Tree;
 import hushcount.server.control.placement.Mover.Throttle;
 import hushcount.server.control.reports.NodeReports;
 import hushcount.server.control.state.ControllerState;
+import hushcount.server.control.state.Duty;
 import hushcount.server.identity.NodeAddress;
 import hushcount.server.view.Cells;
 import hushcount.server.view.Roster;
@@ -81,7 +81,9 @@ public final class NodePool {
     Loads loads(Duty duty) {
         Loads loads = new Loads(forShards, cells, sizes);
         double evenWeight = duty.evenWeight(state.topology());
-        state.policy().shifts().stream().filter(shift -> shift.duty() == duty).forEach(shift -> loads.add(shift.node(), shift.given() * evenWeight));
+        state.policy().shifts().stream()
+                .filter(shift -> shift.duty() == duty)
+                .forEach(shift -> loads.add(shift.node(), shift.given() * evenWeight));
         return loads;
     }
 

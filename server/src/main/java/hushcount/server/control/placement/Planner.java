@@ -1,6 +1,5 @@
 package hushcount.server.control.placement;
 
-import hushcount.server.control.state.Duty;
 import hushcount.server.admin.LedgerTrouble;
 import hushcount.server.admin.NodeReport.LedgerCopy;
 import hushcount.server.admin.Space;
@@ -8,6 +7,7 @@ import hushcount.server.control.placement.Mover.Cargo;
 import hushcount.server.control.placement.Mover.Throttle;
 import hushcount.server.control.reports.NodeReports;
 import hushcount.server.control.state.ControllerState;
+import hushcount.server.control.state.Duty;
 import hushcount.server.control.state.Policy;
 import hushcount.server.identity.NodeAddress;
 import hushcount.server.store.MemoryShares;
@@ -126,7 +126,8 @@ public final class Planner {
         Topology old = state.topology();
         Topology evened = old.withLedgers(new SharedFileCopies(state, nodeReports).withoutHastyMoves(ledgers()))
                 .withCounters(new CounterPlanner(state, nodeReports, pool).next());
-        ShiftPlanner.Plan shifted = new ShiftPlanner(state, evened, nodeReports, pool, this::healthy, this::cargo).plan();
+        ShiftPlanner.Plan shifted =
+                new ShiftPlanner(state, evened, nodeReports, pool, this::healthy, this::cargo).plan();
         List<LedgerShard> ledgers =
                 shifted.ledgers().stream().map(this::awayFromWrittenOffCopies).toList();
         List<Placement> counters = shifted.counters();
@@ -144,7 +145,9 @@ public final class Planner {
                 .filter(node ->
                         holders.contains(node.id()) || !policy.draining().contains(node.id()))
                 .toList();
-        Policy remaining = policy.withNextLedgerId(nextLedgerId).withShifts(shifted.shifts()).withoutDrained(holders);
+        Policy remaining = policy.withNextLedgerId(nextLedgerId)
+                .withShifts(shifted.shifts())
+                .withoutDrained(holders);
         Roster arranged = CellPlanner.arrange(old.roster().withNodes(nodes, controller), ledgers, policy.settings())
                 .withRemoved(remaining.removed());
         Roster roster = arranged.equals(old.roster()) ? old.roster() : arranged.withVersion(arranged.version() + 1);

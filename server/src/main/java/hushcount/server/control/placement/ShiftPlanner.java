@@ -1,19 +1,19 @@
 package hushcount.server.control.placement;
 
-import java.util.LinkedHashMap;
-import hushcount.server.view.Cells;
-import hushcount.server.control.state.Duty;
 import hushcount.server.control.placement.Mover.Cargo;
 import hushcount.server.control.placement.Mover.Throttle;
 import hushcount.server.control.reports.NodeReports;
 import hushcount.server.control.state.ControllerState;
+import hushcount.server.control.state.Duty;
 import hushcount.server.control.state.Shift;
+import hushcount.server.view.Cells;
 import hushcount.server.view.LedgerShard;
 import hushcount.server.view.Placement;
 import hushcount.server.view.Topology;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -88,7 +88,9 @@ final class ShiftPlanner {
         this.cargo = cargo;
         ledgers = new ArrayList<>(topology.ledgers());
         counters = new ArrayList<>(topology.counters());
-        state.policy().shifts().stream().filter(shift -> pool.cells().cellOf(shift.node()) != Cells.NONE).forEach(this::record);
+        state.policy().shifts().stream()
+                .filter(shift -> pool.cells().cellOf(shift.node()) != Cells.NONE)
+                .forEach(this::record);
         minute = state.progress().nextMinute();
         busy = new BusyForecast(topology, pool.forShards(), nodeReports);
         leads = new LeadPlanner(ledgers, nodeReports, pool);
@@ -122,7 +124,8 @@ final class ShiftPlanner {
 
     /** A lead goes first: that copies no file, and no batch waits for a slow follower. So copies wait until its heirs are measured. */
     private Optional<Offer> bestOffer(String giver) {
-        boolean awaitsHeir = leadOffers(giver).anyMatch(offer -> nodeReports.busyPercent(offer.to).isEmpty());
+        boolean awaitsHeir = leadOffers(giver)
+                .anyMatch(offer -> nodeReports.busyPercent(offer.to).isEmpty());
         return best(leadOffers(giver))
                 .or(() -> best(awaitsHeir ? Stream.empty() : Stream.concat(ledgerOffers(giver), counterOffers(giver))));
     }
@@ -149,7 +152,8 @@ final class ShiftPlanner {
                 .filter(at -> membersAt(at).indexOf(giver) > 0)
                 .boxed()
                 .flatMap(at -> neighbours(giver)
-                        .map(to -> new Offer(Duty.LEDGER_COPY, at, ledgers.get(at).share(), giver, to)));
+                        .map(to ->
+                                new Offer(Duty.LEDGER_COPY, at, ledgers.get(at).share(), giver, to)));
     }
 
     private Stream<Offer> counterOffers(String giver) {
@@ -160,7 +164,8 @@ final class ShiftPlanner {
     }
 
     private Stream<String> neighbours(String node) {
-        return busy.nodes().stream().filter(other -> pool.cells().cellOf(other) == pool.cells().cellOf(node));
+        return busy.nodes().stream()
+                .filter(other -> pool.cells().cellOf(other) == pool.cells().cellOf(node));
     }
 
     private List<String> membersAt(int at) {
@@ -177,7 +182,9 @@ final class ShiftPlanner {
     }
 
     private double cost(Offer offer) {
-        return offer.duty == Duty.LEAD ? busy.costOfLeading(ledgers.get(offer.at)) : busy.costOf(offer.duty, offer.weight);
+        return offer.duty == Duty.LEAD
+                ? busy.costOfLeading(ledgers.get(offer.at))
+                : busy.costOf(offer.duty, offer.weight);
     }
 
     /** A shard changes once in a round. */

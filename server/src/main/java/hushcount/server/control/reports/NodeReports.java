@@ -1,6 +1,5 @@
 package hushcount.server.control.reports;
 
-import java.util.IntSummaryStatistics;
 import hushcount.server.admin.DayRuns;
 import hushcount.server.admin.Impairment;
 import hushcount.server.admin.LedgerTrouble;
@@ -14,6 +13,7 @@ import hushcount.server.view.Topology;
 import hushcount.server.view.View;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

@@ -51,7 +51,17 @@ public record Policy(
 
     public static Policy first(Settings settings, int nextLedgerId) {
         return new Policy(
-                settings, Instant.EPOCH, nextLedgerId, List.of(), List.of(), List.of(), List.of(), NEVER, 0, null, List.of());
+                settings,
+                Instant.EPOCH,
+                nextLedgerId,
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of(),
+                NEVER,
+                0,
+                null,
+                List.of());
     }
 
     public Policy with(Settings changed, Instant time) {
@@ -179,7 +189,18 @@ public record Policy(
     }
 
     public Policy withShifts(List<Shift> changed) {
-        return new Policy(settings, settingsChanged, nextLedgerId, draining, revokedMembers, removed, revokedTokens, doubtAnsweredIndex, expiryWaitMinutes, formerRetention, changed);
+        return new Policy(
+                settings,
+                settingsChanged,
+                nextLedgerId,
+                draining,
+                revokedMembers,
+                removed,
+                revokedTokens,
+                doubtAnsweredIndex,
+                expiryWaitMinutes,
+                formerRetention,
+                changed);
     }
 
     /** Removes the draining nodes that hold nothing any more. */

@@ -182,7 +182,9 @@ public final class LeaderFitness {
                         NEVER,
                         LASTING_STRAIN,
                         shard.share(),
-                        shard.placement().target().getFirst().equals(self()) ? 0 : load.get().ledShare(),
+                        shard.placement().target().getFirst().equals(self())
+                                ? 0
+                                : load.get().ledShare(),
                         shortageWithout(shard.id())));
     }
 

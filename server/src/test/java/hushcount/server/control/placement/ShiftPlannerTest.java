@@ -4,8 +4,8 @@ import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import hushcount.server.admin.NodeReport.Load;
 import hushcount.server.admin.AdminRequest;
+import hushcount.server.admin.NodeReport.Load;
 import hushcount.server.control.PaperCluster;
 import hushcount.server.control.placement.UnevenMachines.Costs;
 import hushcount.server.view.Cells;
@@ -41,10 +41,11 @@ class ShiftPlannerTest {
         assertThat(machines.changes - changes).isLessThan(changes / 5);
         Roster roster = machines.cluster.state.topology().roster();
         Cells cells = Cells.of(roster);
-        assertThat(machines.cluster.placements()).noneMatch(cells::straddles).allSatisfy(placement -> assertThat(
-                        placement.target().stream()
+        assertThat(machines.cluster.placements())
+                .noneMatch(cells::straddles)
+                .allSatisfy(placement -> assertThat(placement.target().stream()
                                 .map(node -> roster.node(node).orElseThrow().zone()))
-                .containsExactlyInAnyOrder("z0", "z1", "z2"));
+                        .containsExactlyInAnyOrder("z0", "z1", "z2"));
     }
 
     static IntStream seeds() {

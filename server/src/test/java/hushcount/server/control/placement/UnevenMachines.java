@@ -2,10 +2,11 @@ package hushcount.server.control.placement;
 
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toMap;
+
 import hushcount.server.admin.NodeReport.Load;
 import hushcount.server.control.PaperCluster;
-import hushcount.server.view.LedgerShard;
 import hushcount.server.identity.NodeAddress;
+import hushcount.server.view.LedgerShard;
 import hushcount.server.view.Placement;
 import hushcount.server.view.Topology;
 import java.util.ArrayDeque;
@@ -62,7 +63,9 @@ final class UnevenMachines {
                         .average()
                         .orElseThrow();
                 double seen = share * (1 + noise * random.nextDouble(-1, 1));
-                cluster.loads.put(node, new Load(Math.clamp(Math.round(100 * seen), 0, 100), judged.getOrDefault(node, Map.of())));
+                cluster.loads.put(
+                        node,
+                        new Load(Math.clamp(Math.round(100 * seen), 0, 100), judged.getOrDefault(node, Map.of())));
             }
             List<Placement> before = cluster.placements();
             cluster.pass(2000);
@@ -84,7 +87,10 @@ final class UnevenMachines {
     }
 
     double medianIdleShare() {
-        double[] sorted = busyShares().values().stream().mapToDouble(share -> share).sorted().toArray();
+        double[] sorted = busyShares().values().stream()
+                .mapToDouble(share -> share)
+                .sorted()
+                .toArray();
         return 1 - sorted[sorted.length / 2];
     }
 
@@ -105,7 +111,8 @@ final class UnevenMachines {
 
     private Map<String, Double> work() {
         Topology topology = cluster.state.topology();
-        List<NodeAddress> nodes = topology.roster().withoutSpared(topology.roster().nodes());
+        List<NodeAddress> nodes =
+                topology.roster().withoutSpared(topology.roster().nodes());
         Map<String, Double> work = new TreeMap<>();
         nodes.forEach(node -> work.put(node.id(), 0.0));
         for (LedgerShard shard : topology.ledgers()) {
@@ -114,7 +121,8 @@ final class UnevenMachines {
             work.merge(members.getFirst(), costs.lead * evenShares * heatOf(shard), Double::sum);
             members.forEach(node -> work.merge(node, costs.ledgerCopy * evenShares, Double::sum));
         }
-        double counterCost = costs.counterCopy * nodes.size() / topology.counters().size();
+        double counterCost =
+                costs.counterCopy * nodes.size() / topology.counters().size();
         topology.counters().stream()
                 .flatMap(placement -> placement.target().stream())
                 .forEach(node -> work.merge(node, counterCost, Double::sum));
