@@ -2,6 +2,7 @@ package hushcount.server.ledger;
 
 import hushcount.env.Environment;
 import hushcount.env.Urgency;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
@@ -24,12 +25,15 @@ final class JudgingThreads implements AutoCloseable {
 
     final UpkeepTurn upkeepTurn = new UpkeepTurn();
 
+    final Inheritances inheritances;
+
     private final ExecutorService judges;
     private final ExecutorService lookUps;
     private final ExecutorService awaitedOpenings;
     private final ExecutorService spareOpenings;
 
     JudgingThreads(Environment env) {
+        inheritances = new Inheritances(env);
         // With two, a shard's seal need not wait for another shard's events.
         int judging = Math.max(2, env.processors());
         judges = env.pool("ledger-judge", Urgency.VERDICT, judging);
@@ -39,9 +43,12 @@ final class JudgingThreads implements AutoCloseable {
         spareOpenings = env.pool("ledger-warm", Urgency.BULK, 1);
     }
 
-    /** For all of one shard's judging. */
-    Executor newJudge() {
-        return new SerialExecutor(evenIfClosed(judges));
+    /** For all of one shard's judging. Its tasks wait, without a thread, until the future has completed. */
+    Executor newJudge(CompletableFuture<?> start) {
+        Executor pool = evenIfClosed(judges);
+        return new SerialExecutor(task -> {
+            var _ = start.thenRunAsync(task, pool);
+        });
     }
 
     Executor lookUps() {
@@ -56,6 +63,7 @@ final class JudgingThreads implements AutoCloseable {
     /** Tasks that are queued still run. */
     @Override
     public void close() {
+        inheritances.close();
         judges.shutdown();
         lookUps.shutdown();
         awaitedOpenings.shutdown();

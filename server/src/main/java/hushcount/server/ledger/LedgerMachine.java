@@ -4,6 +4,7 @@ import hushcount.env.Environment;
 import hushcount.server.admin.FailedAudit;
 import hushcount.server.catalogue.FrozenCatalogues;
 import hushcount.server.identity.Genesis;
+import hushcount.server.ledger.Inheritances.Inheritance;
 import hushcount.server.ledger.files.Capture;
 import hushcount.server.ledger.files.ShardFiles;
 import hushcount.server.ledger.leader.Heirs;
@@ -11,6 +12,7 @@ import hushcount.server.ledger.leader.Proposer;
 import hushcount.server.ledger.protocol.Committed;
 import hushcount.server.ledger.protocol.JudgedEntry;
 import hushcount.server.ledger.protocol.MismatchException;
+import hushcount.server.ledger.protocol.SplitSlots;
 import hushcount.server.ledger.slot.AuditException;
 import hushcount.server.ledger.state.Standing;
 import hushcount.server.raft.ErasableEntries;
@@ -31,6 +33,7 @@ import hushcount.wire.HashRange;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -54,6 +57,9 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
     static final byte[] NOT_APPLIED = {};
     /** Slots of this size are opened, or audited, in about a tenth of a second. */
     private static final long SMALL_SHARD_BYTES = 16 << 20;
+
+    /** By then a child has its leader, and the node has divided its memory with the child's slots in view. */
+    private static final Duration INHERITED_ALLOWANCE_FOR = Duration.ofSeconds(5);
 
     private static final Logger LOG = LoggerFactory.getLogger(LedgerMachine.class);
 
@@ -114,6 +120,8 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
     private record Loaded(
             Committed committed, ShardFiles files, ShardJudge judge, AuditRounds rounds, SealAudit seals) {}
 
+    private record InheritedAllowance(long bytes, long untilNanos) {}
+
     final Setting setting;
 
     private final int shard;
@@ -132,6 +140,8 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
     private volatile long fenceFloor;
     /** Too little for any slot, until the node first divides its memory. */
     private volatile long slotAllowance = 1;
+
+    private volatile InheritedAllowance inheritedAllowance = new InheritedAllowance(0, 0);
 
     private volatile boolean areSlotsAwaited;
     private volatile boolean lacksDisk;
@@ -245,9 +255,11 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
         return hasAllowance() ? Heirs.Warmth.WARM : Heirs.Warmth.COLD;
     }
 
-    /** Sets the memory that open slots may take. */
-    void allow(long bytes) {
+    /** Sets the memory that open slots may take. A new child keeps that of its parent's slots for a moment. */
+    synchronized void allow(long share) {
         Loaded state = loaded;
+        InheritedAllowance inherited = inheritedAllowance;
+        long bytes = setting.env.nanoTime() - inherited.untilNanos < 0 ? Math.max(share, inherited.bytes) : share;
         boolean changed = bytes != slotAllowance;
         slotAllowance = bytes;
         if (state != null && changed) {
@@ -473,6 +485,11 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
     }
 
     @Override
+    public boolean succeedsLeader() {
+        return setting.threads.inheritances.includeLead(shard);
+    }
+
+    @Override
     public boolean mayCopy(long bytes, long replacedBytes) {
         lacksDisk = !surroundings.admitsCopy(shard, bytes, replacedBytes);
         return !lacksDisk;
@@ -534,13 +551,13 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
         }
         ShardFiles files = ShardFiles.restore(setting.env, listenersFolder(), snapshot, setting.limits.files());
         outbox.restart(committed.end(), snapshot);
-        begin(committed, files);
+        begin(committed, files, inherit(snapshot));
     }
 
     /** Goes on from that state without any listeners. The outbox must end where the state does. */
     final void takeOver(Committed committed) throws IOException {
         HashRange range = committed.standing().range();
-        begin(committed, ShardFiles.empty(setting.env, listenersFolder(), range, setting.limits.files()));
+        begin(committed, ShardFiles.empty(setting.env, listenersFolder(), range, setting.limits.files()), noSlots());
     }
 
     /** See {@link hushcount.server.ledger.protocol.Host#findOlderIds}. */
@@ -580,7 +597,25 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
         return Files.createDirectories(seed);
     }
 
-    private void begin(Committed committed, ShardFiles files) {
+    private CompletableFuture<SplitSlots> inherit(Path snapshot) throws IOException {
+        Inheritance left = setting.threads
+                .inheritances
+                .claim(shard, Capture.listingIn(snapshot))
+                .orElse(null);
+        if (left == null) {
+            return noSlots();
+        }
+        inheritedAllowance =
+                new InheritedAllowance(left.slotBytes(), setting.env.nanoTime() + INHERITED_ALLOWANCE_FOR.toNanos());
+        allow(slotAllowance);
+        return left.slots();
+    }
+
+    private static CompletableFuture<SplitSlots> noSlots() {
+        return CompletableFuture.completedFuture(new SplitSlots());
+    }
+
+    private void begin(Committed committed, ShardFiles files, CompletableFuture<SplitSlots> inherited) {
         agreeOn(committed.standing().firstKeptDay());
         keepFrom(files.firstKeptDay());
         var judge = new ShardJudge(
@@ -590,7 +625,8 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
                 new Owner(files),
                 setting.threads,
                 setting.limits.judging(),
-                committed.commit(files.reading()));
+                committed.commit(files.reading()),
+                inherited);
         loaded = new Loaded(committed, files, judge, new AuditRounds(files), new SealAudit(files, SMALL_SHARD_BYTES));
         publish(committed.standing(), committed.fenceFloor());
         judge.review();
@@ -638,17 +674,27 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
     }
 
     /**
-     * The child links to the same files, so nothing is copied. Entries wait for this, or a snapshot of the parent could pass the
-     * split while the child's state is not safe.
+     * The child links to the same files and takes the open slots, so nothing is copied. Entries wait for this, or a snapshot of the
+     * parent could pass the split while the child's state is not safe.
      */
     private void splitOff(Loaded state, Committed.Child child) throws IOException {
         Path seed = newSeed();
         addToSeed(seed);
-        write(
-                child.state().encode(),
-                state.files.capture(child.state().standing().range()),
-                seed);
-        surroundings.childBorn(child.shard(), seed);
+        HashRange range = child.state().standing().range();
+        write(child.state().encode(), state.files.capture(range), seed);
+        Replica feeding = replica;
+        var left = new Inheritance(
+                Capture.listingIn(seed),
+                new CompletableFuture<>(),
+                state.judge.slotBytes(),
+                feeding != null && feeding.isLeader());
+        setting.threads.inheritances.leave(child.shard(), left);
+        try {
+            surroundings.childBorn(child.shard(), seed);
+        } finally {
+            // Last, or the judge would have the time to open those slots again before it hears of the split.
+            state.judge.handOver(range, left.slots());
+        }
         state.files.narrowTo(state.committed.standing().range());
     }
 

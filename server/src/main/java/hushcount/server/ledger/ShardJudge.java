@@ -11,11 +11,13 @@ import hushcount.server.ledger.protocol.Judging;
 import hushcount.server.ledger.protocol.Limits;
 import hushcount.server.ledger.protocol.Position;
 import hushcount.server.ledger.protocol.Request;
+import hushcount.server.ledger.protocol.SplitSlots;
 import hushcount.server.ledger.state.Entry;
 import hushcount.server.raft.NotLeaderException;
 import hushcount.server.store.HeapShares;
 import hushcount.server.view.ClockOffset;
 import hushcount.wire.EventColumns;
+import hushcount.wire.HashRange;
 import hushcount.wire.Verdicts;
 import java.io.IOException;
 import java.util.List;
@@ -62,6 +64,7 @@ final class ShardJudge {
     private volatile long neededBytes;
     private volatile boolean isWarm;
 
+    /** @param inherited the slots that it begins with, once its parent has given them up */
     ShardJudge(
             Environment env,
             Genesis genesis,
@@ -69,14 +72,16 @@ final class ShardJudge {
             Owner owner,
             JudgingThreads threads,
             Limits limits,
-            Commit first) {
+            Commit first,
+            CompletableFuture<SplitSlots> inherited) {
         this.env = env;
         this.heap = new HeapShares(env.maxHeapBytes());
         this.shard = shard;
         this.owner = owner;
         this.threads = threads;
-        this.judge = threads.newJudge();
+        this.judge = threads.newJudge(inherited);
         this.judging = new Judging(genesis.countKey(), new Node(), limits, first);
+        post(() -> judging.inherit(inherited.join()));
     }
 
     long slotBytes() {
@@ -125,6 +130,18 @@ final class ShardJudge {
                 judging.coolDown();
             }
             judging.applied(entry, commit);
+        });
+    }
+
+    /** See {@link Judging#handOver}. The future always completes. */
+    void handOver(HashRange child, CompletableFuture<SplitSlots> to) {
+        post(() -> {
+            var slots = new SplitSlots();
+            try {
+                judging.handOver(child, slots);
+            } finally {
+                to.complete(slots);
+            }
         });
     }
 

@@ -60,6 +60,14 @@ public interface ReplicatedMachine {
     /** Comes when {@link Replica#isLeader} may just have become true. Unlike the others, on any thread; must not block. */
     default void mayLead() {}
 
+    /**
+     * Asked on any thread before a {@linkplain RaftHost#seed seed} is loaded: whether this node led the group that made it. It then stands
+     * for election at once.
+     */
+    default boolean succeedsLeader() {
+        return false;
+    }
+
     /** Asked before each load, with the snapshot if there is one. While it is false, the load does not begin. */
     default boolean mayLoad(Optional<Path> snapshot) throws IOException {
         return true;

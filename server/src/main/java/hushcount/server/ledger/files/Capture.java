@@ -25,6 +25,11 @@ public final class Capture implements AutoCloseable {
         owner.writeSnapshot(reading.views(), part, snapshot);
     }
 
+    /** Says which files a snapshot has, and what each slot is made of. */
+    public static byte[] listingIn(Path snapshot) throws IOException {
+        return ShardManifest.bytesIn(snapshot);
+    }
+
     @Override
     public void close() {
         reading.close();

@@ -46,17 +46,20 @@ record ShardManifest(HashRange range, int firstKeptDay, SortedMap<Integer, Day> 
     }
 
     static ShardManifest readFrom(Path snapshot) throws IOException {
-        ByteReader in;
-        try {
-            in = new ByteReader(AtomicFile.read(snapshot.resolve(NAME), FORMAT));
-        } catch (NoSuchFileException e) {
-            throw new DamagedFileException(snapshot.resolve(NAME), "it is missing");
-        }
+        var in = new ByteReader(bytesIn(snapshot));
         var manifest = new ShardManifest(Ranges.read(in), in.readInt(), new TreeMap<>());
         while (in.hasRemaining()) {
             manifest.days.put(in.readInt(), readDay(in));
         }
         return manifest;
+    }
+
+    static byte[] bytesIn(Path snapshot) throws IOException {
+        try {
+            return AtomicFile.read(snapshot.resolve(NAME), FORMAT);
+        } catch (NoSuchFileException e) {
+            throw new DamagedFileException(snapshot.resolve(NAME), "it is missing");
+        }
     }
 
     /** Leaves the syncing to whoever seals the snapshot. */

@@ -123,6 +123,15 @@ final class DaySlots {
         }
     }
 
+    /** Takes an open slot away with all that it has yet to replay, and keeps its memory. */
+    Held takeOut(Held one) {
+        one.replayWaiting();
+        Held taken = new Held(one.info, one.slot);
+        one.slot = null;
+        remove(one);
+        return taken;
+    }
+
     void evict(Held one) {
         evicted.put(one.range().first(), new SlotInfo(one.range(), one.info.generation(), one.ownBytes()));
         remove(one);

@@ -174,6 +174,23 @@ final class OpenSlots {
         firstKeptDay = 0;
     }
 
+    /** Gives up the open slots that lie wholly within a child's range. One that reaches into both halves stays. */
+    void handOver(HashRange child, SplitSlots to) {
+        for (Placed one : placed()) {
+            HashRange range = one.held.range();
+            if (one.held.slot != null && child.contains(range.first()) && child.contains(range.last())) {
+                to.add(one.day.day, one.day.takeOut(one.held));
+            }
+        }
+    }
+
+    /** For a child that has opened and applied nothing yet. */
+    void inherit(SplitSlots from) {
+        for (int day : recent.newest().reading.days()) {
+            from.take(day).forEach(days.computeIfAbsent(day, DaySlots::new)::put);
+        }
+    }
+
     private List<Placed> placed() {
         List<Placed> all = new ArrayList<>();
         days().forEach(day -> day.all().forEach(held -> all.add(new Placed(day, held))));

@@ -10,11 +10,13 @@ import org.apache.ratis.server.RaftServer;
 
 /**
  * Spares a group its election time-out when the leader's process has died. The system then closes its connections, and refuses new
- * ones. The followers forget that leader, and the next in line stands.
+ * ones. The followers forget that leader, and the next in line stands. A split's child is spared its first time-out too.
  *
  * <p>A wrong guess costs nothing. The election begins with a pre-vote, which any follower that still hears the leader refuses.
  */
 public final class EarlyElection {
+    private static final Duration BETWEEN_FIRST_TRIES = Duration.ofMillis(10);
+
     private final ReplicaParts parts;
     private final RatisRun run;
     private final RaftServer.Division division;
@@ -52,6 +54,23 @@ public final class EarlyElection {
                             }
                         },
                         parts.pool());
+    }
+
+    /**
+     * For a split's child on the node that led its parent, and so has its listeners in memory. It stands as soon as it is loaded, and again
+     * until another member runs too. Once any term has begun, the timers take over.
+     */
+    void succeedParent() {
+        standOften(run.term(), System.nanoTime() + parts.link().tuning().patience().toNanos());
+    }
+
+    private void standOften(long term, long untilNanos) {
+        if (run.isUp() && run.term() == term && System.nanoTime() - untilNanos < 0) {
+            standAfter(term);
+            Environment.SYSTEM
+                    .after(BETWEEN_FIRST_TRIES)
+                    .execute(() -> parts.pool().execute(() -> standOften(term, untilNanos)));
+        }
     }
 
     private boolean forgetLeaderOf(long term) {

@@ -78,14 +78,14 @@ public final class RatisRun implements MachineDriver.Run {
         this.driver = new MachineDriver(machine, parts, this, proposals, health);
         // Used until the log names members. Ratis wants none for a replica that is yet to be added.
         List<String> firstMembers = view.members().contains(link.self()) ? view.members() : List.of();
-        boolean standsEarly = parts.gate().awaitsOnlySeed() && firstMembers.indexOf(link.self()) == 0;
-        this.backlog = new Backlog(parts, health, this, firstMembers.indexOf(link.self()) == 0);
+        boolean succeedsLeader = machine.succeedsLeader();
+        this.backlog = new Backlog(parts, health, this, succeedsLeader || firstMembers.indexOf(link.self()) == 0);
         this.server = RaftServer.newBuilder()
                 .setServerId(RaftPeerId.valueOf(link.self()))
                 .setGroup(RaftGroup.valueOf(link.ratisId(), Membership.peers(firstMembers)))
                 .setStateMachine(driver)
                 .setOption(RaftStorage.StartupOption.RECOVER)
-                .setProperties(RatisSettings.of(parts.files().directory(), link.tuning(), standsEarly))
+                .setProperties(RatisSettings.of(parts.files().directory(), link.tuning()))
                 .setParameters(new PeerTransport(parts, health, change, followers, this::timeouts).asParameters())
                 .build();
         try {
@@ -106,6 +106,9 @@ public final class RatisRun implements MachineDriver.Run {
         this.loader = new Loader(parts, driver, log, health, loaderMayGoOn, backlog::urgency);
         this.barriers = new ReadBarriers(this, link, parts.pool());
         backlog.watch();
+        if (succeedsLeader) {
+            earlyElection().succeedParent();
+        }
     }
 
     public Inbox inbox() {

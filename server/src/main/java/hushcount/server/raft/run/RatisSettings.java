@@ -20,19 +20,13 @@ final class RatisSettings {
 
     private RatisSettings() {}
 
-    /** @param standsEarly for the preferred leader of a split's child, whose producers wait for its first election */
-    static RaftProperties of(Path directory, Tuning tuning, boolean standsEarly) {
+    static RaftProperties of(Path directory, Tuning tuning) {
         var properties = new RaftProperties();
         RaftConfigKeys.Rpc.setType(properties, new PeerTransport.Type());
         RaftServerConfigKeys.setStorageDir(properties, List.of(directory.toFile()));
 
         RaftServerConfigKeys.Rpc.setTimeoutMin(properties, time(tuning.electionTimeout()));
         RaftServerConfigKeys.Rpc.setTimeoutMax(properties, time(tuning.longestElectionTimeout()));
-        if (standsEarly) {
-            RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(properties, time(tuning.heartbeat()));
-            RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(
-                    properties, time(tuning.heartbeat().multipliedBy(2)));
-        }
         RaftServerConfigKeys.setStagingTimeout(properties, time(tuning.voteTimeout()));
         RaftServerConfigKeys.setStagingCatchupGap(properties, CAUGHT_UP_ENTRIES);
         // By default a long pause of the process closes the server, and a shorter one ends its lead whatever the
