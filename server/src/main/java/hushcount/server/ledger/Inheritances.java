@@ -12,8 +12,8 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * What this node's parents have left to the children that they split off, until those load. Every batch needs every shard, so all producers
- * would wait while a child read its listeners again. Nothing here is needed for safety: a child without it opens its slots from its files,
- * and elects a leader by its timers. Thread-safe.
+ * would wait while a child read its listeners again. Nothing here is needed for safety: a child without it opens its slots from its files.
+ * Thread-safe.
  */
 final class Inheritances implements AutoCloseable {
     /** A child that has not loaded by then is not coming, and its slots only take memory. */
@@ -23,10 +23,9 @@ final class Inheritances implements AutoCloseable {
      * @param seedFiles the {@linkplain hushcount.server.ledger.files.Capture#listingIn listing} of the child's first snapshot
      * @param slots completes once the parent's judge has come to the split
      * @param slotBytes they take no more than this
-     * @param wasLeader whether this node led the parent
      */
     @SuppressWarnings("ArrayRecordComponent") // Never compared.
-    record Inheritance(byte[] seedFiles, CompletableFuture<SplitSlots> slots, long slotBytes, boolean wasLeader) {
+    record Inheritance(byte[] seedFiles, CompletableFuture<SplitSlots> slots, long slotBytes) {
         void discard() {
             var _ = slots.thenAccept(SplitSlots::close);
         }
@@ -44,11 +43,6 @@ final class Inheritances implements AutoCloseable {
     synchronized void leave(int child, Inheritance inheritance) {
         discard(child);
         byChild.put(child, new Left(inheritance, clock.nanoTime()));
-    }
-
-    synchronized boolean includeLead(int child) {
-        Left left = byChild.get(child);
-        return left != null && left.inheritance.wasLeader;
     }
 
     /**

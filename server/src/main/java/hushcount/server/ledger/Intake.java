@@ -16,6 +16,7 @@ final class Intake {
     private final ClusterView cluster;
     private final Map<Integer, Copy> copies;
     private final LedgerReplicas replicas;
+    private final ComingLeads comingLeads;
     private final Lease lease;
     private final BiPredicate<Copy, EventBatch> hasRoom;
     private final LedgerMetrics metrics;
@@ -27,6 +28,7 @@ final class Intake {
             ClusterView cluster,
             Map<Integer, Copy> copies,
             LedgerReplicas replicas,
+            ComingLeads comingLeads,
             Lease lease,
             BiPredicate<Copy, EventBatch> hasRoom,
             LedgerMetrics metrics,
@@ -35,6 +37,7 @@ final class Intake {
         this.cluster = cluster;
         this.copies = copies;
         this.replicas = replicas;
+        this.comingLeads = comingLeads;
         this.lease = lease;
         this.hasRoom = hasRoom;
         this.metrics = metrics;
@@ -45,7 +48,7 @@ final class Intake {
         boolean fitsHeap = unansweredBytes.get() < mostUnansweredBytes;
         try {
             outcomes = Ingest.decodeRequest(request).stream()
-                    .map(part -> answer(part, fitsHeap))
+                    .map(part -> answerInTurn(part, fitsHeap))
                     .toList();
         } catch (MalformedException e) {
             return CompletableFuture.failedFuture(e);
@@ -67,6 +70,13 @@ final class Intake {
     /** The lease may have run out while the batch was logged. */
     private Ingest.Outcome withinLease(Ingest.Outcome outcome) {
         return outcome instanceof Ingest.Judged && !lease.holds() ? new Ingest.Busy() : outcome;
+    }
+
+    /** A batch without events only asks who leads. */
+    private CompletableFuture<Ingest.Outcome> answerInTurn(Ingest.Part part, boolean fitsHeap) {
+        return fitsHeap && comingLeads.include(part.shard()) && part.batch().count() > 0
+                ? comingLeads.turnOf(part.shard()).thenCompose(_ -> answer(part, true))
+                : answer(part, fitsHeap);
     }
 
     private CompletableFuture<Ingest.Outcome> answer(Ingest.Part part, boolean fitsHeap) {

@@ -35,6 +35,7 @@ final class Leads implements AutoCloseable {
     private final Lease lease;
     private final Worker worker;
     final TimeBarrier barrier;
+    final ComingLeads coming;
 
     private volatile List<DayRules> openDays = List.of();
 
@@ -58,6 +59,7 @@ final class Leads implements AutoCloseable {
         this.lease = lease;
         worker = new Worker(env, "ledger-leader", Urgency.VERDICT, this::lead);
         barrier = new TimeBarrier(env, peers, cluster, copies, worker::wake);
+        coming = new ComingLeads(env, this::knowsWhoLeads);
         cluster.onChange(worker::wake);
         worker.start();
     }
@@ -103,7 +105,15 @@ final class Leads implements AutoCloseable {
         worker.close();
     }
 
+    private boolean knowsWhoLeads(int shard) {
+        Copy copy = copies.get(shard);
+        return copy != null
+                && (copy.replica.isLeader()
+                        || copy.leader().filter(node -> !node.equals(self)).isPresent());
+    }
+
     private Duration lead() {
+        coming.review();
         long restNanos = LONGEST_REST.toNanos();
         for (Copy copy : copies.values()) {
             boolean isColdWinner = copy.isColdWinner(env.nanoTime());

@@ -98,6 +98,9 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
 
         /** Takes over a directory with the first snapshot of a new shard, durably. */
         void childBorn(int child, Path snapshot) throws IOException;
+
+        /** See {@link ComingLeads}. */
+        boolean succeedsLeader(int child);
     }
 
     /** @param directory scratch, on the same file system as Raft's snapshots */
@@ -486,7 +489,7 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
 
     @Override
     public boolean succeedsLeader() {
-        return setting.threads.inheritances.includeLead(shard);
+        return surroundings.succeedsLeader(shard);
     }
 
     @Override
@@ -682,12 +685,7 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
         addToSeed(seed);
         HashRange range = child.state().standing().range();
         write(child.state().encode(), state.files.capture(range), seed);
-        Replica feeding = replica;
-        var left = new Inheritance(
-                Capture.listingIn(seed),
-                new CompletableFuture<>(),
-                state.judge.slotBytes(),
-                feeding != null && feeding.isLeader());
+        var left = new Inheritance(Capture.listingIn(seed), new CompletableFuture<>(), state.judge.slotBytes());
         setting.threads.inheritances.leave(child.shard(), left);
         try {
             surroundings.childBorn(child.shard(), seed);

@@ -15,7 +15,7 @@ import org.apache.ratis.server.RaftServer;
  * <p>A wrong guess costs nothing. The election begins with a pre-vote, which any follower that still hears the leader refuses.
  */
 public final class EarlyElection {
-    private static final Duration BETWEEN_FIRST_TRIES = Duration.ofMillis(10);
+    private static final Duration BETWEEN_FIRST_TRIES = Duration.ofMillis(15);
 
     private final ReplicaParts parts;
     private final RatisRun run;
@@ -94,7 +94,7 @@ public final class EarlyElection {
                     && division.getInfo().isAlive()
                     && run.leaderHint().isEmpty()
                     && !voters.isChanging()
-                    && voters.current().contains(parts.link().self())) {
+                    && division.getRaftConf().getPeer(division.getId()) != null) {
                 RatisInjector.stand(division);
             }
         }

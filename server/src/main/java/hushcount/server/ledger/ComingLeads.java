@@ -1,0 +1,58 @@
+package hushcount.server.ledger;
+
+import hushcount.env.Environment;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntPredicate;
+
+/**
+ * The new children that this node is about to lead, because it led their parents. Their batches wait here for the election. A producer
+ * that was turned away would try the other replicas, pause for longer each time, and then begin with tiny batches. Thread-safe.
+ */
+final class ComingLeads {
+    /** Well within a producer's time-out. */
+    static final Duration LONGEST_WAIT = Duration.ofSeconds(2);
+
+    private record Coming(CompletableFuture<Void> decided, long sinceNanos) {}
+
+    private final Environment env;
+    private final IntPredicate isDecided;
+    private final Map<Integer, Coming> children = new ConcurrentHashMap<>();
+
+    /** @param isDecided whether this node's copy of a shard leads, or follows another */
+    ComingLeads(Environment env, IntPredicate isDecided) {
+        this.env = env;
+        this.isDecided = isDecided;
+    }
+
+    void expect(int child) {
+        children.putIfAbsent(child, new Coming(new CompletableFuture<>(), env.nanoTime()));
+    }
+
+    boolean include(int shard) {
+        return children.containsKey(shard);
+    }
+
+    /** Completes when a batch for that shard should be looked at. */
+    CompletableFuture<Void> turnOf(int shard) {
+        Coming coming = children.get(shard);
+        if (coming == null) {
+            return CompletableFuture.completedFuture(null);
+        }
+        CompletableFuture<Void> turn = coming.decided.copy();
+        env.after(LONGEST_WAIT).execute(() -> turn.complete(null));
+        return turn;
+    }
+
+    /** To be repeated, and called when a lead has come. The batches that have waited go on in this thread. */
+    void review() {
+        children.forEach((child, coming) -> {
+            if (isDecided.test(child) || env.nanoTime() - coming.sinceNanos > Inheritances.UNCLAIMED_FOR.toNanos()) {
+                children.remove(child);
+                coming.decided.complete(null);
+            }
+        });
+    }
+}
