@@ -15,7 +15,7 @@ final class ComingLeads {
     /** Well within a producer's time-out. */
     static final Duration LONGEST_WAIT = Duration.ofSeconds(2);
 
-    private record Coming(CompletableFuture<Void> decided, long sinceNanos) {}
+    private record Coming(CompletableFuture<Boolean> decided, long sinceNanos) {}
 
     private final Environment env;
     private final IntPredicate isDecided;
@@ -35,15 +35,17 @@ final class ComingLeads {
         return children.containsKey(shard);
     }
 
-    /** Completes when a batch for that shard should be looked at. */
-    CompletableFuture<Void> turnOf(int shard) {
+    /** Whether the node has children to lead, and that shard is none of them. */
+    boolean comeBefore(int shard) {
+        return !children.isEmpty() && !include(shard);
+    }
+
+    /** Completes when a batch for that shard should be looked at, with whether the election is over. */
+    CompletableFuture<Boolean> turnOf(int shard) {
         Coming coming = children.get(shard);
-        if (coming == null) {
-            return CompletableFuture.completedFuture(null);
-        }
-        CompletableFuture<Void> turn = coming.decided.copy();
-        env.after(LONGEST_WAIT).execute(() -> turn.complete(null));
-        return turn;
+        return coming == null
+                ? CompletableFuture.completedFuture(true)
+                : env.within(LONGEST_WAIT, coming.decided.copy(), false);
     }
 
     /** To be repeated, and called when a lead has come. The batches that have waited go on in this thread. */
@@ -51,7 +53,7 @@ final class ComingLeads {
         children.forEach((child, coming) -> {
             if (isDecided.test(child) || env.nanoTime() - coming.sinceNanos > Inheritances.UNCLAIMED_FOR.toNanos()) {
                 children.remove(child);
-                coming.decided.complete(null);
+                coming.decided.complete(true);
             }
         });
     }

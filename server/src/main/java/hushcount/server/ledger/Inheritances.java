@@ -45,6 +45,10 @@ final class Inheritances implements AutoCloseable {
         byChild.put(child, new Left(inheritance, clock.nanoTime()));
     }
 
+    synchronized boolean areLeftFor(int child) {
+        return byChild.containsKey(child);
+    }
+
     /**
      * For a child that loads a snapshot with that listing. Files have random names and never change, so the same listing means the same
      * listeners. Any other snapshot may be later than the split, or belong to another history, and gets nothing.

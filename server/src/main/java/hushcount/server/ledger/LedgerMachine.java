@@ -101,6 +101,9 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
 
         /** See {@link ComingLeads}. */
         boolean succeedsLeader(int child);
+
+        /** Whether this node is about to lead other new children, for which producers wait, and only follows this one. */
+        boolean leadsAnotherChildFirst(int child);
     }
 
     /** @param directory scratch, on the same file system as Raft's snapshots */
@@ -484,7 +487,9 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
 
     @Override
     public boolean loadsLater() {
-        return surroundings.loadsLater(shard);
+        return setting.threads.inheritances.areLeftFor(shard)
+                ? surroundings.leadsAnotherChildFirst(shard)
+                : surroundings.loadsLater(shard);
     }
 
     @Override

@@ -90,7 +90,7 @@ final class BareLedgers extends StagedViews implements AutoCloseable {
         this(env, hosts, root, members, LedgerLimits.DEFAULT);
     }
 
-    private BareLedgers(Environment env, Hosts hosts, Path root, List<String> members, LedgerLimits limits)
+    BareLedgers(Environment env, Hosts hosts, Path root, List<String> members, LedgerLimits limits)
             throws IOException {
         this.limits = limits;
         this.env = env;

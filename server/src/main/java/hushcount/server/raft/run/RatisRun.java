@@ -78,7 +78,7 @@ public final class RatisRun implements MachineDriver.Run {
         this.driver = new MachineDriver(machine, parts, this, proposals, health);
         // Used until the log names members. Ratis wants none for a replica that is yet to be added.
         List<String> firstMembers = view.members().contains(link.self()) ? view.members() : List.of();
-        boolean succeedsLeader = machine.succeedsLeader() && firstMembers.contains(link.self());
+        boolean succeedsLeader = machine.succeedsLeader();
         this.backlog = new Backlog(parts, health, this, succeedsLeader || firstMembers.indexOf(link.self()) == 0);
         this.server = RaftServer.newBuilder()
                 .setServerId(RaftPeerId.valueOf(link.self()))

@@ -12,7 +12,9 @@ import hushcount.server.store.Directories;
 import hushcount.server.store.Manifest;
 import hushcount.server.view.Origin;
 import hushcount.wire.EventColumns;
+import hushcount.wire.HashRange;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -34,8 +36,13 @@ final class SimulatedCopy implements AutoCloseable {
         void propose(SimulatedCopy from, Position position, byte[] entry);
     }
 
+    /** Hears of a split on the parent's judging thread. */
+    interface Splits {
+        void childBorn(Snapshot seed, SplitSlots slots);
+    }
+
     @SuppressWarnings("ArrayRecordComponent") // Never compared.
-    private record Snapshot(Path directory, byte[] committed, int applied) {}
+    record Snapshot(Path directory, byte[] committed, int applied) {}
 
     /** The calls that wait for the judging thread. */
     final Deque<Runnable> mailbox = new ArrayDeque<>();
@@ -52,6 +59,10 @@ final class SimulatedCopy implements AutoCloseable {
     long heldBackBytes;
     long mostHeldBackBytes = Long.MAX_VALUE;
     LocalFiles sharedFiles = _ -> Optional.empty();
+
+    /** If null, no seed is written. */
+    @Nullable
+    Splits splits;
 
     private final Path directory;
     private final Origin origin;
@@ -77,16 +88,24 @@ final class SimulatedCopy implements AutoCloseable {
         JudgedEntry entry = JudgedEntry.decode(bytes);
         Optional<Committed.Outcome> outcome = committed.apply(entry);
         outcome.ifPresent(led -> {
-            if (led.child() != null) {
-                files.narrowTo(committed.standing().range());
-            }
+            Runnable handOver =
+                    led.child() == null ? () -> {} : splitOff(led.child().state());
             led.effects().forEach(part -> files.append(part.day(), part.calibration(), part.effects()));
             Commit commit = committed.commit(files.reading());
             Judging present = judging;
-            mailbox.add(() -> present.applied(entry, commit));
+            mailbox.add(() -> {
+                handOver.run();
+                present.applied(entry, commit);
+            });
             keepFrom(committed.standing().firstKeptDay());
         });
         return outcome;
+    }
+
+    /** Becomes a copy of the child that begins with that seed. */
+    void beginFrom(Snapshot seed) throws IOException {
+        snapshot = seed;
+        crash();
     }
 
     void keepFrom(int day) {
@@ -102,11 +121,7 @@ final class SimulatedCopy implements AutoCloseable {
     }
 
     void takeSnapshot() throws IOException {
-        Path next = Files.createDirectory(directory.resolve("snapshot-" + ++snapshots));
-        try (Capture capture = files.capture(files.range())) {
-            capture.writeInto(next);
-        }
-        Manifest.seal(next);
+        Path next = write(files.range());
         if (snapshot != null) {
             Directories.deleteTree(snapshot.directory);
         }
@@ -132,6 +147,36 @@ final class SimulatedCopy implements AutoCloseable {
             (reads.isEmpty() ? mailbox.removeFirst() : reads.removeFirst()).run();
         }
         files.close();
+    }
+
+    private Path write(HashRange part) throws IOException {
+        Path next = Files.createDirectory(directory.resolve("snapshot-" + ++snapshots));
+        try (Capture capture = files.capture(part)) {
+            capture.writeInto(next);
+        }
+        Manifest.seal(next);
+        return next;
+    }
+
+    /** Returns the judging thread's part. */
+    private Runnable splitOff(Committed child) {
+        HashRange range = child.standing().range();
+        Snapshot seed;
+        try {
+            seed = splits == null ? null : new Snapshot(write(range), child.encode(), 0);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        files.narrowTo(committed.standing().range());
+        Judging present = judging;
+        return () -> {
+            try (var slots = new SplitSlots()) {
+                present.handOver(range, slots);
+                if (seed != null) {
+                    splits.childBorn(seed, slots);
+                }
+            }
+        };
     }
 
     private ShardFiles loadFiles() throws IOException {

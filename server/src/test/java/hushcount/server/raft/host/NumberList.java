@@ -28,6 +28,7 @@ public final class NumberList implements ReplicatedMachine, ErasableEntries {
     final AtomicBoolean failNextApply = new AtomicBoolean();
     volatile boolean putsOffLoad;
     volatile boolean loadsLater;
+    volatile boolean succeedsLeader;
     volatile boolean failsReads;
     volatile long sparedByWaiting;
 
@@ -115,6 +116,11 @@ public final class NumberList implements ReplicatedMachine, ErasableEntries {
     @Override
     public boolean mayLoad(Optional<Path> snapshot) {
         return !putsOffLoad;
+    }
+
+    @Override
+    public boolean succeedsLeader() {
+        return succeedsLeader;
     }
 
     @Override
