@@ -453,7 +453,7 @@ final class ModelReplica implements Replica {
             log = recover();
         }
         testifier.forgetLastRun();
-        run = new ModelVoter(link, log, gate, () -> view, this::wake);
+        run = new ModelVoter(link, log, gate, () -> view, this::wake, machine.succeedsLeader());
         loader = new ModelLoader(process, files, machine, run, gate, this::wake);
         return run;
     }

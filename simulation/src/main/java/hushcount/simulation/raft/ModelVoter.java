@@ -5,7 +5,6 @@ import hushcount.server.raft.Health;
 import hushcount.server.raft.Tuning;
 import hushcount.server.raft.gate.Gate;
 import hushcount.server.raft.link.GroupLink;
-import hushcount.server.raft.log.SnapshotLabel;
 import hushcount.server.raft.standing.GroupView;
 import hushcount.server.raft.standing.Membership;
 import hushcount.wire.ByteReader;
@@ -45,7 +44,7 @@ final class ModelVoter {
     boolean decides;
 
     /** Runs {@code wake} when there is more to apply, or the run has failed. */
-    ModelVoter(ModelLink link, ModelLog log, Gate gate, Supplier<GroupView> view, Runnable wake) {
+    ModelVoter(ModelLink link, ModelLog log, Gate gate, Supplier<GroupView> view, Runnable wake, boolean succeedsLeader) {
         this.link = link;
         this.log = log;
         this.gate = gate;
@@ -53,11 +52,9 @@ final class ModelVoter {
         this.wake = wake;
         commitIndex = log.baseIndex();
         appliedIndex = commitIndex;
-        boolean standsEarly = log.last().equals(SnapshotLabel.SEED.position())
-                && view.get().members().getFirst().equals(link.self());
         postponeElection();
         electionNanos =
-                standsEarly ? link.env().nanoTime() + link.tuning().heartbeat().toNanos() : electionNanos;
+                succeedsLeader ? link.env().nanoTime() + link.tuning().heartbeat().toNanos() : electionNanos;
         watchLeader();
     }
 

@@ -123,7 +123,9 @@ class SplitWithoutStallTest {
             endMinute(ledgers, "b");
             ledgers.place(halves);
 
-            assertThat(ledgers.offer(leaderOf(ledgers, 1), 1, plays(2, UPPER))).isEqualTo(new Ingest.StaleRoute());
+            // A batch that a hand-over cut short would be sent again, and be partly a duplicate.
+            await(() -> leaderOf(ledgers, 1).equals("a") && leaderOf(ledgers, CHILD).equals("a"));
+            assertThat(ledgers.offer("a", 1, plays(2, UPPER))).isEqualTo(new Ingest.StaleRoute());
             for (LedgerShard half : halves) {
                 assertAll(ledgers, half.id(), plays(1, half.range()), Verdict.DUPLICATE);
                 assertAll(ledgers, half.id(), plays(2, half.range()), Verdict.COUNTED);
@@ -189,7 +191,7 @@ class SplitWithoutStallTest {
             pause();
             verdicts = ledgers.trySend(shard, events);
         }
-        assertThat(verdicts.get().count(verdict)).as(verdict.name()).isEqualTo(events.length);
+        assertThat(IntStream.range(0, events.length).mapToObj(verdicts.get()::verdict).distinct()).containsExactly(verdict);
     }
 
     private static Event[] plays(int number, HashRange range) {
