@@ -6,6 +6,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntPredicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The new children that this node is about to lead, because it led their parents. Their batches wait here for the election. A producer
@@ -14,6 +16,8 @@ import java.util.function.IntPredicate;
 final class ComingLeads {
     /** Well within a producer's time-out. */
     static final Duration LONGEST_WAIT = Duration.ofSeconds(2);
+
+    private static final Logger LOG = LoggerFactory.getLogger(ComingLeads.class);
 
     private record Coming(CompletableFuture<Boolean> decided, long sinceNanos) {}
 
@@ -51,8 +55,10 @@ final class ComingLeads {
     /** To be repeated, and called when a lead has come. The batches that have waited go on in this thread. */
     void review() {
         children.forEach((child, coming) -> {
-            if (isDecided.test(child) || env.nanoTime() - coming.sinceNanos > Inheritances.UNCLAIMED_FOR.toNanos()) {
+            long ageMillis = Duration.ofNanos(env.nanoTime() - coming.sinceNanos).toMillis();
+            if (isDecided.test(child) || ageMillis > Inheritances.UNCLAIMED_FOR.toMillis()) {
                 children.remove(child);
+                LOG.info("Ledger {} was split off {} ms ago, and its batches wait here no longer", child, ageMillis);
                 coming.decided.complete(true);
             }
         });
