@@ -270,9 +270,7 @@ final class Supervisor {
             files.markErasing();
             install(snapshot.get());
         } else {
-            if (parts.gate().advance(current::standing, current::lastSynced, view)) {
-                current.allowElections();
-            }
+            advanceGate(current);
             if (parts.gate().isOpen()) {
                 current.standDuringChange();
             }
@@ -281,8 +279,14 @@ final class Supervisor {
         }
     }
 
+    private void advanceGate(RatisRun current) throws IOException {
+        if (parts.gate().advance(current::standing, current::lastSynced, view)) {
+            current.allowElections();
+        }
+    }
+
     /** The group lacks a member meanwhile, so it is urgent. Ratis's threads get their urgency from this one, too. */
-    private void startRun() throws IOException {
+    private void startRun() throws IOException, InterruptedException {
         Urgency.VERDICT.adopt();
         try {
             recoverFiles();
@@ -296,6 +300,11 @@ final class Supervisor {
             owesTestimonyFromFiles = false;
             testifier.forgetLastRun();
             run = started;
+            // All producers wait for a split's child, and a busy node would give the next steps no time.
+            if (parts.gate().awaitsOnlySeed() && files.snapshotLabel().equals(SnapshotLabel.SEED)) {
+                started.loader().load();
+                advanceGate(started);
+            }
         } finally {
             Urgency.BULK.adopt();
         }

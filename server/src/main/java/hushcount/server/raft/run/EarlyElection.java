@@ -67,9 +67,8 @@ public final class EarlyElection {
     private void standOften(long term, long untilNanos) {
         if (run.isUp() && run.term() == term && System.nanoTime() - untilNanos < 0) {
             standAfter(term);
-            Environment.SYSTEM
-                    .after(BETWEEN_FIRST_TRIES)
-                    .execute(() -> parts.pool().execute(() -> standOften(term, untilNanos)));
+            var _ = Environment.SYSTEM.schedule(
+                    BETWEEN_FIRST_TRIES, () -> parts.pool().execute(() -> standOften(term, untilNanos)));
         }
     }
 
