@@ -40,7 +40,7 @@ public final class Planner {
     /** With fewer listeners than this for each node, a small node is no reason for finer shards. */
     private static final double LEAST_BYTES_TO_CUT_BY_SIZE = 16 << 20;
 
-    /** A shard of this many times the size limit splits without waiting for its turn. */
+    /** A shard of this many times the size limit splits as soon as its nodes have no other split. */
     private static final double OVERSIZE = 1.5;
     /** A checkpoint can take a shard that has passed the limit back to this part of it. */
     private static final double NEARLY_TOO_LARGE = 0.85;
@@ -342,17 +342,20 @@ public final class Planner {
     }
 
     private boolean isDueToSplit(LedgerShard shard) {
-        return (isTooWide(shard) || isTooLarge(shard))
-                && (mayWaitToSplit(shard)
-                        ? splits.allowsUnhurried(shard)
-                        : splits.allowsPrompt(shard, isSlowToOpen(shard)));
+        if (!isTooWide(shard) && !isTooLarge(shard)) {
+            return false;
+        }
+        if (!mayWaitToSplit(shard)) {
+            return splits.allowsPrompt();
+        }
+        return exceedsLargestLeadTimes(OVERSIZE, shard)
+                ? splits.allowsIfNodesAreFree(shard)
+                : splits.allowsUnhurried(shard);
     }
 
     /** New nodes wait for the splits of wide shards. But a cluster's first split for size also makes all other shards count as wide. */
     private boolean mayWaitToSplit(LedgerShard shard) {
-        return evenSharesOf(shard) <= WIDEST_FIRST_SHARE
-                && exceedsLargestLeadTimes(NEARLY_TOO_LARGE, shard)
-                && !exceedsLargestLeadTimes(OVERSIZE, shard);
+        return evenSharesOf(shard) <= WIDEST_FIRST_SHARE && exceedsLargestLeadTimes(NEARLY_TOO_LARGE, shard);
     }
 
     private boolean isTooWide(LedgerShard shard) {

@@ -8,8 +8,8 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * Limits the ledger splits that are under way together, for one round of planning. A child's events wait while it elects a leader
- * and opens its slots. Hashing makes all shards pass the size limit within seconds, so without a limit they would all wait at once.
+ * Limits the ledger splits that are under way together, for one round of planning. All producers wait while a child's nodes start it, and
+ * for longer if those start others too. Hashing makes all shards pass the size limit within seconds, so they must take turns.
  */
 final class SplitPace {
     /** Splits happen as a minute ends, and its release waits for the slowest node. */
@@ -20,7 +20,6 @@ final class SplitPace {
     private static final int SHARDS_FOR_AN_UNHURRIED_SPLIT = 24;
 
     private final int mostUnhurried;
-    private final Set<String> leadersOfSplits = new HashSet<>();
     /** These take part in a split, or share a shard with a copy that is away or starting, and so have its work to do too. */
     private final Set<String> busyNodes = new HashSet<>();
 
@@ -44,21 +43,21 @@ final class SplitPace {
                         .isPresent());
     }
 
-    /** For a split that should not be put off. A leader opens only one large child at a time. */
-    boolean allowsPrompt(LedgerShard shard, boolean isSlowToOpen) {
-        return splitting < MOST_SPLITS
-                && !(isSlowToOpen
-                        && leadersOfSplits.contains(shard.placement().target().getFirst()));
+    /** For a split that should not be put off. */
+    boolean allowsPrompt() {
+        return splitting < MOST_SPLITS;
+    }
+
+    boolean allowsIfNodesAreFree(LedgerShard shard) {
+        return allowsPrompt() && shard.placement().members().stream().noneMatch(busyNodes::contains);
     }
 
     boolean allowsUnhurried(LedgerShard shard) {
-        return splitting < Math.min(mostUnhurried, MOST_SPLITS)
-                && shard.placement().members().stream().noneMatch(busyNodes::contains);
+        return splitting < mostUnhurried && allowsIfNodesAreFree(shard);
     }
 
     void count(LedgerShard shard) {
         splitting++;
-        leadersOfSplits.add(shard.placement().target().getFirst());
         busyNodes.addAll(shard.placement().members());
     }
 }

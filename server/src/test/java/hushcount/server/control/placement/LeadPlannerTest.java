@@ -262,6 +262,23 @@ class LeadPlannerTest {
     }
 
     @Test
+    void oversizeShardsSplitEveryMinuteButOnlyOneOnEachNode() {
+        PaperCluster cluster = new PaperCluster(9, 3);
+        cluster.leadBytes = shard -> (long) (shard.share() * 9 * MEMORY_BYTES / 4);
+
+        for (int minute = 0; minute < 3; minute++) {
+            cluster.plan();
+            assertThat(cluster.state.topology().ledgers())
+                    .filteredOn(shard -> shard.splitChild() != 0)
+                    .isNotEmpty()
+                    .flatMap(shard -> shard.placement().members())
+                    .doesNotHaveDuplicates();
+            cluster.report((_, shard) -> List.of(new Claim(shard, 0, 0)));
+            assertThat(cluster.publish()).isTrue();
+        }
+    }
+
+    @Test
     void nodesThatStandInForAnotherSplitNothingUntilItIsReady() {
         PaperCluster cluster = withFourLeadsEach(6);
         cluster.gated.add("n1");
