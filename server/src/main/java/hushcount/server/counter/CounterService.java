@@ -37,6 +37,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.ToLongFunction;
 
 /** A node's counters. They follow the view from the moment they are made. */
@@ -58,7 +59,10 @@ public final class CounterService implements AutoCloseable {
     private final RememberedMemory remembered;
     private final Worker remembering;
 
-    /** @param leastJournalBytes {@link Journal#USUAL_LEAST_BYTES}, except in tests */
+    /**
+     * @param leastJournalBytes {@link Journal#USUAL_LEAST_BYTES}, except in tests
+     * @param loadsWait while it holds, no copy begins to read its files
+     */
     public CounterService(
             Environment env,
             Genesis genesis,
@@ -70,6 +74,7 @@ public final class CounterService implements AutoCloseable {
             DiskGuard disk,
             LocalFiles files,
             int leastJournalBytes,
+            BooleanSupplier loadsWait,
             PrometheusRegistry metrics) {
         KeyHasher hasher = new KeyHasher(genesis.countKey());
         this.views = views;
@@ -84,7 +89,7 @@ public final class CounterService implements AutoCloseable {
                 (day, shard) -> knownKeys(files, day, shard),
                 files);
         PeerFiles peerFiles = new PeerFiles(env, peers, copier, disk, copies::get);
-        driver = new Driver(env, copies, views, feed, peerFiles, new MinuteDelays(env, metrics));
+        driver = new Driver(env, copies, views, feed, peerFiles, new MinuteDelays(env, metrics), loadsWait);
         checkpointer = new Checkpointer(env, copies, journal, views, driver::wake);
         remoteDays = new RemoteDays(env, views, disk, copies::get);
         maintenance = new ArchiveMaintenance(env, copies, views, peerFiles, remoteDays, driver::wake);

@@ -23,6 +23,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 
 /** The thread on a release's path: it feeds the copies and closes their minutes, and never waits for a disk. */
 final class Driver implements AutoCloseable {
@@ -43,6 +44,7 @@ final class Driver implements AutoCloseable {
     private final MinuteDelays delays;
     private final Set<ShardCopy> recovering = ConcurrentHashMap.newKeySet();
     private final ExecutorService recoveries;
+    private final BooleanSupplier loadsWait;
     private boolean inLull;
 
     /** Whether the thread sleeps until its next round, and then takes whatever has arrived. */
@@ -54,7 +56,9 @@ final class Driver implements AutoCloseable {
             ClusterView views,
             DeltaFeed feed,
             PeerFiles peerFiles,
-            MinuteDelays delays) {
+            MinuteDelays delays,
+            BooleanSupplier loadsWait) {
+        this.loadsWait = loadsWait;
         this.env = env;
         worker = new Worker(env, "counter", Urgency.RELEASE, this::step);
         lanes = new ShardWorkers(env, "counter", Urgency.RELEASE, MOST_LANES);
@@ -134,7 +138,9 @@ final class Driver implements AutoCloseable {
         if (wasInLull && !inLull) {
             writeRuns(held, view);
         }
-        held.forEach(this::recoverIfOrdered);
+        if (!loadsWait.getAsBoolean()) {
+            held.forEach(this::recoverIfOrdered);
+        }
         return inLull ? Collections.min(List.of(REST, releasePause.left())) : REST;
     }
 

@@ -10,7 +10,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class FirstElectionTest extends RaftContract {
+class ChildsElectionTest extends RaftContract {
     /** No timer runs out in this test. The first tries find no other member. */
     @Test
     void theNodeThatLedAChildsParentIsElectedWithoutATimeOut() throws IOException {
