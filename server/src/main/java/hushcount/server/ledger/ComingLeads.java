@@ -55,7 +55,8 @@ final class ComingLeads {
     /** To be repeated, and called when a lead has come. The batches that have waited go on in this thread. */
     void review() {
         children.forEach((child, coming) -> {
-            long ageMillis = Duration.ofNanos(env.nanoTime() - coming.sinceNanos).toMillis();
+            long ageMillis =
+                    Duration.ofNanos(env.nanoTime() - coming.sinceNanos).toMillis();
             if (isDecided.test(child) || ageMillis > Inheritances.UNCLAIMED_FOR.toMillis()) {
                 children.remove(child);
                 LOG.info("Ledger {} was split off {} ms ago, and its batches wait here no longer", child, ageMillis);

@@ -90,8 +90,7 @@ final class BareLedgers extends StagedViews implements AutoCloseable {
         this(env, hosts, root, members, LedgerLimits.DEFAULT);
     }
 
-    BareLedgers(Environment env, Hosts hosts, Path root, List<String> members, LedgerLimits limits)
-            throws IOException {
+    BareLedgers(Environment env, Hosts hosts, Path root, List<String> members, LedgerLimits limits) throws IOException {
         this.limits = limits;
         this.env = env;
         this.hosts = hosts;

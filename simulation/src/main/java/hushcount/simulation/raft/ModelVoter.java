@@ -44,7 +44,8 @@ final class ModelVoter {
     boolean decides;
 
     /** Runs {@code wake} when there is more to apply, or the run has failed. */
-    ModelVoter(ModelLink link, ModelLog log, Gate gate, Supplier<GroupView> view, Runnable wake, boolean succeedsLeader) {
+    ModelVoter(
+            ModelLink link, ModelLog log, Gate gate, Supplier<GroupView> view, Runnable wake, boolean succeedsLeader) {
         this.link = link;
         this.log = log;
         this.gate = gate;
@@ -53,8 +54,9 @@ final class ModelVoter {
         commitIndex = log.baseIndex();
         appliedIndex = commitIndex;
         postponeElection();
-        electionNanos =
-                succeedsLeader ? link.env().nanoTime() + link.tuning().heartbeat().toNanos() : electionNanos;
+        electionNanos = succeedsLeader
+                ? link.env().nanoTime() + link.tuning().heartbeat().toNanos()
+                : electionNanos;
         watchLeader();
     }
 

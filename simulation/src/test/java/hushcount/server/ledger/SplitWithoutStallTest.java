@@ -124,7 +124,8 @@ class SplitWithoutStallTest {
             ledgers.place(halves);
 
             // A batch that a hand-over cut short would be sent again, and be partly a duplicate.
-            await(() -> leaderOf(ledgers, 1).equals("a") && leaderOf(ledgers, CHILD).equals("a"));
+            await(() ->
+                    leaderOf(ledgers, 1).equals("a") && leaderOf(ledgers, CHILD).equals("a"));
             assertThat(ledgers.offer("a", 1, plays(2, UPPER))).isEqualTo(new Ingest.StaleRoute());
             for (LedgerShard half : halves) {
                 assertAll(ledgers, half.id(), plays(1, half.range()), Verdict.DUPLICATE);
@@ -171,11 +172,13 @@ class SplitWithoutStallTest {
     }
 
     private String leaderOf(BareLedgers ledgers, int shard) {
-        List<String> members = ledgers.current().topology().ledgers().getFirst().placement().members();
+        List<String> members =
+                ledgers.current().topology().ledgers().getFirst().placement().members();
         for (int tries = 0; ; tries++) {
             assertThat(tries).as("the looks for a leader").isLessThan(600);
             Optional<String> leader = members.stream()
-                    .filter(node -> ledgers.copy(node, shard).filter(LedgerCopy::leader).isPresent())
+                    .filter(node ->
+                            ledgers.copy(node, shard).filter(LedgerCopy::leader).isPresent())
                     .findFirst();
             if (leader.isPresent()) {
                 return leader.get();
@@ -191,7 +194,10 @@ class SplitWithoutStallTest {
             pause();
             verdicts = ledgers.trySend(shard, events);
         }
-        assertThat(IntStream.range(0, events.length).mapToObj(verdicts.get()::verdict).distinct()).containsExactly(verdict);
+        assertThat(IntStream.range(0, events.length)
+                        .mapToObj(verdicts.get()::verdict)
+                        .distinct())
+                .containsExactly(verdict);
     }
 
     private static Event[] plays(int number, HashRange range) {
