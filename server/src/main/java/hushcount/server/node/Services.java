@@ -1,6 +1,7 @@
 package hushcount.server.node;
 
 import hushcount.env.Environment;
+import hushcount.env.Urgency;
 import hushcount.server.admin.NodeRelease;
 import hushcount.server.admin.NodeReport;
 import hushcount.server.backup.SealedBackups;
@@ -71,7 +72,7 @@ public final class Services implements AutoCloseable {
     private final SampledClock wallClock;
     private final int processors;
     private final DiskProbe diskProbe;
-    private final SpeedProbe speedProbe;
+    private final BusyGauge busyGauge;
     private final FoundingPermit permit;
     final FolderLevel folder;
     final RosterKeeper rosters;
@@ -113,11 +114,9 @@ public final class Services implements AutoCloseable {
         permit = new FoundingPermit(directory);
         disk = DiskGuard.of(data);
         processors = env.processors();
-        speedProbe = new SpeedProbe(env, data.resolve("speed"));
         diskProbe = new DiskProbe(env, data.resolve("probe"));
         try {
             running.keep(new Worker(env, "disk-probe", diskProbe::probe)).start();
-            running.keep(new Worker(env, "speed-probe", speedProbe::probe)).start();
             FileCopier copier = running.keep(new FileCopier(env, peers));
             raft = running.keep(replicas.open(data.resolve("raft"), copier));
             rosters = new RosterKeeper(config, directory.roster(), peers, addressBook);
@@ -213,6 +212,9 @@ public final class Services implements AutoCloseable {
                     buckets,
                     metrics));
             controller.heed(continuous);
+            busyGauge = new BusyGauge(env, env::machineBusyNanos, ledger::judgedEvents);
+            running.keep(new Worker(env, "busy-gauge", Urgency.RELEASE, busyGauge::sample))
+                    .start();
         } catch (IOException | RuntimeException e) {
             running.close();
             throw e;
@@ -237,7 +239,7 @@ public final class Services implements AutoCloseable {
                 !disk.hasRoom(),
                 diskProbe.hasFailed(),
                 clockOffset(),
-                new NodeReport.Machine(processors, disk.totalBytes(), speedProbe.workNanos()),
+                machine(),
                 ledger.memory(),
                 ledger.room(),
                 ledger.backlogs(),
@@ -249,6 +251,12 @@ public final class Services implements AutoCloseable {
                 ledger.failedAudit(),
                 catalogue.files().priceCheck(),
                 unanswered());
+    }
+
+    private NodeReport.Machine machine() {
+        View view = link.current();
+        boolean isRead = view != null && !view.topology().roster().level().admitsRelease6();
+        return new NodeReport.Machine(processors, disk.totalBytes(), isRead ? busyGauge.load() : null);
     }
 
     private NodeReport.@Nullable Unanswered unanswered() {
