@@ -1,21 +1,24 @@
 package hushcount.server.raft.run;
 
 import hushcount.env.Environment;
+import hushcount.server.raft.Tuning;
 import hushcount.server.raft.gate.Gate;
 import hushcount.server.raft.link.GroupLink;
-import hushcount.server.raft.standing.Membership;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import org.apache.ratis.server.RaftServer;
 
 /**
  * Spares a group its election time-out when the leader's process has died. The system then closes its connections, and refuses new
- * ones. The followers forget that leader, and the next in line stands.
+ * ones. The followers forget that leader, and the next in line stands. A split's child is spared its first time-out too.
  *
  * <p>A wrong guess costs nothing. The election begins with a pre-vote, which any follower that still hears the leader refuses.
  */
 public final class EarlyElection {
+    private static final Duration BETWEEN_CHILDS_TRIES = Duration.ofMillis(15);
+
     private final ReplicaParts parts;
     private final RatisRun run;
     private final RaftServer.Division division;
@@ -60,12 +63,25 @@ public final class EarlyElection {
      * only a leader can tell how much of the log to replay. It tries again while the others' gates are still shut.
      */
     void standAfterRestart() {
-        long untilNanos =
-                System.nanoTime() + parts.link().tuning().voteTimeout().toNanos();
-        standUntil(parts.gate().floorTerm(), untilNanos);
+        Tuning tuning = parts.link().tuning();
+        standUntil(
+                parts.gate().floorTerm(),
+                System.nanoTime() + tuning.voteTimeout().toNanos(),
+                tuning.heartbeat().dividedBy(2),
+                () -> true);
     }
 
-    private void standUntil(long lastTerm, long untilNanos) {
+    /**
+     * For a split's child on the node that led its parent, and so has its listeners in memory. It stands as soon as it is loaded, since it
+     * would have to pass the lead on before that. It tries again until another member runs too.
+     */
+    void succeedParent() {
+        long untilNanos = System.nanoTime() + parts.link().tuning().patience().toNanos();
+        standUntil(run.term(), untilNanos, BETWEEN_CHILDS_TRIES, this::couldLead);
+    }
+
+    /** Once a later term has begun, the timers take over. */
+    private void standUntil(long lastTerm, long untilNanos, Duration gap, BooleanSupplier isReady) {
         synchronized (division) {
             if (!run.isUp()
                     || run.term() > lastTerm
@@ -73,13 +89,21 @@ public final class EarlyElection {
                     || System.nanoTime() - untilNanos > 0) {
                 return;
             }
-            if (!run.members().isChanging() && division.getRaftConf().getPeer(division.getId()) != null) {
+            if (isReady.getAsBoolean() && isSettledVoter()) {
                 RatisInjector.stand(division);
             }
         }
-        Environment.SYSTEM
-                .after(parts.link().tuning().heartbeat().dividedBy(2))
-                .execute(() -> parts.pool().execute(() -> standUntil(lastTerm, untilNanos)));
+        var _ = Environment.SYSTEM.schedule(
+                gap, () -> parts.pool().execute(() -> standUntil(lastTerm, untilNanos, gap, isReady)));
+    }
+
+    private boolean couldLead() {
+        return run.isUp() && parts.gate().isOpen() && run.driver().decides();
+    }
+
+    /** A new group has logged no members yet, so it asks Ratis. */
+    private boolean isSettledVoter() {
+        return !run.members().isChanging() && division.getRaftConf().getPeer(division.getId()) != null;
     }
 
     private boolean forgetLeaderOf(long term) {
@@ -95,15 +119,12 @@ public final class EarlyElection {
 
     /** A replica that could not lead at once, or whose group is changing, waits for its timer. */
     private void standAfter(long term) {
-        boolean couldLead = run.isUp() && parts.gate().isOpen() && run.driver().decides();
         synchronized (division) {
-            Membership voters = run.members();
-            if (couldLead
+            if (couldLead()
                     && run.term() == term
                     && division.getInfo().isAlive()
                     && run.leaderHint().isEmpty()
-                    && !voters.isChanging()
-                    && voters.current().contains(parts.link().self())) {
+                    && isSettledVoter()) {
                 RatisInjector.stand(division);
             }
         }

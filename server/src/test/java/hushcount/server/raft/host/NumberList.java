@@ -29,6 +29,7 @@ public final class NumberList implements ReplicatedMachine, ErasableEntries {
     final AtomicBoolean failNextApply = new AtomicBoolean();
     volatile boolean putsOffLoad;
     volatile boolean loadsLater;
+    volatile boolean succeedsLeader;
     volatile boolean checksLater;
     /** How often it has asked for a load or a check to be put off. */
     final AtomicInteger waits = new AtomicInteger();
@@ -120,6 +121,11 @@ public final class NumberList implements ReplicatedMachine, ErasableEntries {
     @Override
     public boolean mayLoad(Optional<Path> snapshot) {
         return !putsOffLoad;
+    }
+
+    @Override
+    public boolean succeedsLeader() {
+        return succeedsLeader;
     }
 
     @Override
