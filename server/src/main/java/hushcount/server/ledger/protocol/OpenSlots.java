@@ -232,7 +232,8 @@ final class OpenSlots {
     }
 
     private Held open(DaySlots day, SlotInfo info, boolean awaited) {
-        Held held = new Held(info, null);
+        // The allowance follows what is needed, so it must not fall back to the files' estimate while the slot opens.
+        Held held = new Held(new SlotInfo(info.range(), info.generation(), day.bytesWhenOpen(info)), null);
         held.awaited = awaited;
         if (info.generation() == NO_GENERATION) {
             held.slot = Slot.empty(Objects.requireNonNull(day.calibration), info.range(), 0);

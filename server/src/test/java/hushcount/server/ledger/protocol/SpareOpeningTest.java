@@ -57,6 +57,37 @@ class SpareOpeningTest implements Request.Reply {
         }
     }
 
+    /** Its allowance follows what it needs. If that fell, the slot would not fit once it was open, and be opened again for ever. */
+    @Test
+    void aSlotThatWasLargerThanItsEstimateNeedsNoLessWhileItOpensAgain(@TempDir Path directory) throws IOException {
+        try (var leader = copyIn(directory.resolve("leader"));
+                var follower = copyIn(directory.resolve("follower"))) {
+            follower.allowance = 0;
+            while (events < 300) {
+                countOne(leader, follower);
+                follower.tendFiles();
+            }
+            long estimate = follower.judging.neededBytes();
+            follower.allowance = Long.MAX_VALUE / 4;
+            follower.judging.step();
+            while (!follower.reads.isEmpty() || !follower.mailbox.isEmpty()) {
+                (follower.mailbox.isEmpty() ? follower.reads.removeFirst() : follower.mailbox.removeFirst()).run();
+            }
+            follower.allowance = 0;
+            follower.judging.step();
+            long known = follower.judging.neededBytes();
+            assertThat(known).isGreaterThan(estimate);
+
+            follower.allowance = Long.MAX_VALUE / 4;
+            follower.judging.step();
+            assertThat(follower.reads).hasSize(1);
+            while (!follower.reads.isEmpty() || !follower.mailbox.isEmpty()) {
+                assertThat(follower.judging.neededBytes()).isGreaterThanOrEqualTo(known);
+                (follower.mailbox.isEmpty() ? follower.reads.removeFirst() : follower.mailbox.removeFirst()).run();
+            }
+        }
+    }
+
     /** Time passes here only as reads are let through. */
     @Test
     @KnownBug(ids = "H20", shownBy = "slots that one event waits for")
