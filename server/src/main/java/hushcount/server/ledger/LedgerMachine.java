@@ -509,7 +509,7 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
     public boolean loadsLater() {
         return setting.threads.inheritances.areLeftFor(shard)
                 ? surroundings.leadsAnotherChildFirst(shard)
-                : surroundings.loadsLater(shard);
+                : !succeedsLeader() && surroundings.loadsLater(shard);
     }
 
     @Override

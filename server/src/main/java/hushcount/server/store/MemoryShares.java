@@ -37,9 +37,12 @@ public record MemoryShares(long machine) {
         return machine / 4;
     }
 
-    /** A ledger shard splits beyond this, so that a dead node's leads can be shared out, and each opens in a second or two. */
+    /**
+     * A ledger shard splits beyond this, so that a dead node's leads can be shared out. A full node then leads four shards. More would
+     * fail over sooner, but each has a fixed cost all day; see journal/splits.md.
+     */
     public long largestLead() {
-        return machine / 16;
+        return machine / 8;
     }
 
     /** From here on the node refuses events, or it would soon be killed, and again after each restart. */

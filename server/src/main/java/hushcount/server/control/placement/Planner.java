@@ -45,6 +45,9 @@ public final class Planner {
     /** A checkpoint can take a shard that has passed the limit back to this part of it. */
     private static final double NEARLY_TOO_LARGE = 0.85;
 
+    /** From this part of the limit on, it matters which follower succeeds a shard's leader. */
+    private static final double SLOW_TO_OPEN = 1.0 / 8;
+
     private final ControllerState state;
     private final NodeReports nodeReports;
     private final NodePool pool;
@@ -369,9 +372,8 @@ public final class Planner {
         return evenSharesOf(shard) / 2 > NARROWEST_SHARE - Loads.TOLERANCE && exceedsLargestLeadTimes(1, shard);
     }
 
-    /** True of every half of a shard that was too large. */
     private boolean isSlowToOpen(LedgerShard shard) {
-        return exceedsLargestLeadTimes(0.25, shard);
+        return exceedsLargestLeadTimes(SLOW_TO_OPEN, shard);
     }
 
     private boolean exceedsLargestLeadTimes(double factor, LedgerShard shard) {

@@ -10,6 +10,7 @@ import hushcount.server.admin.AdminRequest;
 import hushcount.server.control.PaperCluster;
 import hushcount.server.control.release.Agreement.Claim;
 import hushcount.server.control.status.Diagnosis;
+import hushcount.server.store.MemoryShares;
 import hushcount.server.view.LedgerShard;
 import hushcount.server.view.Placement;
 import hushcount.server.view.Topology;
@@ -153,7 +154,7 @@ class LeadPlannerTest {
     @CsvSource({"3, 0, 4", "6, 0, 2", "6, 3, 2", "12, 0, 1", "24, 3, 1"})
     void aNodesEightLeadsHaveManySuccessors(int nodes, int zones, long mostForOne) {
         PaperCluster cluster = new PaperCluster(nodes, zones);
-        cluster.leadBytes = shard -> (long) (shard.share() * nodes * MEMORY_BYTES / 2);
+        cluster.leadBytes = shard -> (long) (shard.share() * nodes * MEMORY_BYTES);
         cluster.settle();
 
         List<List<String>> orders = cluster.state.topology().ledgers().stream()
@@ -241,7 +242,7 @@ class LeadPlannerTest {
         PaperCluster cluster = new PaperCluster(108, 3);
         cluster.settle();
         int before = leaders(cluster).size();
-        cluster.leadBytes = shard -> (long) (shard.share() * before * MEMORY_BYTES / 15);
+        cluster.leadBytes = shard -> (long) (shard.share() * before * MEMORY_BYTES * 2 / 15);
 
         for (int minute = 0, unsettledMinutes = 0; minute < 55; minute++) {
             cluster.plan();
@@ -264,7 +265,7 @@ class LeadPlannerTest {
     @Test
     void oversizeShardsSplitEveryMinuteButOnlyOneOnEachNode() {
         PaperCluster cluster = new PaperCluster(9, 3);
-        cluster.leadBytes = shard -> (long) (shard.share() * 9 * MEMORY_BYTES / 4);
+        cluster.leadBytes = shard -> (long) (shard.share() * 9 * MEMORY_BYTES / 2);
 
         for (int minute = 0; minute < 3; minute++) {
             cluster.plan();
@@ -282,7 +283,7 @@ class LeadPlannerTest {
     void nodesThatStandInForAnotherSplitNothingUntilItIsReady() {
         PaperCluster cluster = withFourLeadsEach(6);
         cluster.gated.add("n1");
-        cluster.leadBytes = shard -> (long) (shard.share() * 6 * MEMORY_BYTES / 3);
+        cluster.leadBytes = shard -> (long) (shard.share() * 6 * MEMORY_BYTES * 2 / 3);
         cluster.settle();
         assertThat(leaders(cluster)).hasSize(24);
 
@@ -294,7 +295,7 @@ class LeadPlannerTest {
     @Test
     void nodesThatAreBehindTradeNoCopies() {
         PaperCluster cluster = new PaperCluster(6, 3);
-        cluster.leadBytes = shard -> (long) (shard.share() * 6 * MEMORY_BYTES / 4);
+        cluster.leadBytes = shard -> (long) (shard.share() * 6 * MEMORY_BYTES / 2);
         cluster.backlogs.put("n1", List.of("its counters have been behind for 20 s"));
         cluster.settle();
         assertThat(Set.copyOf(holders(cluster))).hasSize(2);
@@ -302,6 +303,15 @@ class LeadPlannerTest {
         cluster.backlogs.clear();
         cluster.settle();
         assertThat(Set.copyOf(holders(cluster))).hasSizeGreaterThan(2);
+    }
+
+    @Test
+    void aNodeThatIsAsFullAsPlannedLeadsFourShards() {
+        PaperCluster cluster = new PaperCluster(9, 3);
+        cluster.leadBytes = shard -> (long) (shard.share() * 9 * new MemoryShares(MEMORY_BYTES).plannedForListeners());
+        cluster.settle();
+
+        assertThat(cluster.state.topology().ledgers()).hasSize(9 * 4);
     }
 
     @Test
@@ -313,11 +323,13 @@ class LeadPlannerTest {
         assertThat(cluster.state.topology().ledgers()).hasSize(24);
     }
 
-    /** Each node's listeners take a quarter of its memory, for which its one shard splits twice. */
+    /** Each node's listeners take a quarter of its memory. They once took half, for which its one shard split twice. */
     private static PaperCluster withFourLeadsEach(int nodes) {
         PaperCluster cluster = new PaperCluster(nodes, 3);
-        cluster.leadBytes = shard -> (long) (shard.share() * nodes * MEMORY_BYTES / 4);
-        cluster.settle();
+        for (int part : List.of(2, 4)) {
+            cluster.leadBytes = shard -> (long) (shard.share() * nodes * MEMORY_BYTES / part);
+            cluster.settle();
+        }
         assertThat(leaders(cluster)).hasSize(4 * nodes).filteredOn("n1"::equals).hasSize(4);
         return cluster;
     }
