@@ -3,6 +3,7 @@ package hushcount.server.control.placement;
 import hushcount.server.identity.NodeAddress;
 import hushcount.server.view.Cells;
 import hushcount.server.view.Placement;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -57,6 +58,11 @@ final class CellLoads {
                 .stream()
                 .sorted(Comparator.reverseOrder())
                 .toList();
+    }
+
+    /** How many nodes' worth all cells can hold. */
+    int evenRoom() {
+        return Arrays.stream(sizes).mapToInt(size -> (int) size).sum();
     }
 
     void add(Placement placement, double weight) {
