@@ -60,6 +60,8 @@ final class LedgerReplicas {
 
     private final Lock following = new ReentrantLock();
     private final NewChildren children;
+    private final HeadStart headStart;
+    private boolean hasBegun;
     /** The children that wait to be opened. */
     private final Set<Integer> undecided = new HashSet<>();
 
@@ -85,6 +87,26 @@ final class LedgerReplicas {
         this.copies = copies;
         this.wakeLeader = wakeLeader;
         children = new NewChildren(directory, copies);
+        headStart = new HeadStart(env, self, raft, directory);
+    }
+
+    /** To be repeated until there is a view. See {@link HeadStart}. */
+    void awaitView(long slotBudgetBytes) throws IOException {
+        following.lock();
+        try {
+            if (!hasBegun) {
+                begin();
+                headStart.begin(slotBudgetBytes, this::newMachine);
+            }
+            headStart.goOn();
+        } finally {
+            following.unlock();
+        }
+    }
+
+    private void begin() throws IOException {
+        DayKeys.discard(scratchIn(directory));
+        hasBegun = true;
     }
 
     void follow(View view) throws IOException, InterruptedException {
@@ -100,9 +122,10 @@ final class LedgerReplicas {
     }
 
     /** Records the copies that were confirmed after the last view was followed. It does not wait for a step that is under way. */
-    void prepareToStop() {
+    void prepareToStop() throws IOException {
         if (following.tryLock()) {
             try {
+                headStart.end();
                 noteChildren();
             } finally {
                 following.unlock();
@@ -163,9 +186,10 @@ final class LedgerReplicas {
 
     private void openAndRemove(View view) throws IOException, InterruptedException {
         leaving.values().removeIf(CompletableFuture::isDone);
-        if (followedVersion == NO_VERSION && copies.isEmpty()) {
-            DayKeys.discard(scratchIn(directory));
+        if (!hasBegun) {
+            begin();
         }
+        headStart.dropUnlessBorneOutBy(view.topology());
         // A controller that was rolled back may have forgotten shards that hold the only record of a day.
         if (!view.progress().halted()) {
             removeStrays(view);
@@ -182,6 +206,8 @@ final class LedgerReplicas {
                 undecided.add(shard.id());
             }
         }
+        headStart.end();
+        headStart.remember(view.topology());
         followedVersion = view.version();
         followedLedgers = view.topology().ledgers();
         followedShards = view.topology().ledgers().stream().map(LedgerShard::id).collect(Collectors.toSet());
@@ -229,6 +255,7 @@ final class LedgerReplicas {
             open(view, shard);
             return;
         }
+        headStart.drop(shard.id());
         if (!shard.goesOnFrom(self)) {
             // A copy of the parent that was written off can seed this shard until it has stopped.
             if (leaving.containsKey(shard.parent())) {
@@ -255,8 +282,7 @@ final class LedgerReplicas {
         Copy copy = copies.get(shard.id());
         UpgradingMachine machine = copy != null
                 ? copy.machine
-                : machines.create(
-                        topology.origin(), shard.id(), scratchIn(directory).resolve("shard-" + shard.id()));
+                : headStart.take(shard.id()).orElseGet(() -> newMachine(topology.origin(), shard.id()));
         Replica replica = raft.open(shard.id(), shard.placement().members(), mayStartEmpty(view, shard), machine);
         // Counters may need its rows for published minutes. Only declare-moved lets it count again.
         if (view.progress().holds().contains(Progress.Hold.COPIED)
@@ -269,6 +295,10 @@ final class LedgerReplicas {
             copy.shard = shard;
         }
         return replica;
+    }
+
+    private UpgradingMachine newMachine(Origin origin, int shard) {
+        return machines.create(origin, shard, scratchIn(directory).resolve("shard-" + shard));
     }
 
     /** A child may be seeded here before this node's view lists it, or even shows the order to split. */

@@ -18,6 +18,13 @@ public interface RaftHost extends AutoCloseable {
     Replica open(long groupId, List<String> members, boolean mayStartEmpty, ReplicatedMachine machine);
 
     /**
+     * Has a stored replica read its files and restore its machine while the group's members are not known for sure. It answers nobody and
+     * does not approach its gate. {@link #open} goes on from there if it is given the same members and machine, and else begins anew.
+     * {@link #stop} ends it too. A host may do nothing.
+     */
+    default void loadAhead(long groupId, List<String> likelyMembers, ReplicatedMachine machine) {}
+
+    /**
      * Gives a new group its first state: a directory in the form that {@link ReplicatedMachine#snapshot} writes, with the
      * same meaning on every member that seeds. The directory is moved, and is durable on return. It is deleted instead if
      * the group has state here already. A member that is never seeded gets the state from the others.

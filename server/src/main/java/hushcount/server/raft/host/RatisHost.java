@@ -56,6 +56,9 @@ public final class RatisHost implements RaftHost {
     private final LeftKeys leftKeys;
     private final AtomicInteger firstKeptDay = new AtomicInteger();
     private final Map<Long, RatisReplica> replicas = new ConcurrentHashMap<>();
+    /** Those that {@linkplain #loadAhead load ahead}, and that no call reaches. */
+    private final Map<Long, RatisReplica> ahead = new ConcurrentHashMap<>();
+
     private final Set<Long> unborn = ConcurrentHashMap.newKeySet();
     private final AppenderThread appenders = new AppenderThread();
     private final Semaphore snapshotTurn = new Semaphore(1);
@@ -113,6 +116,34 @@ public final class RatisHost implements RaftHost {
         var view = new GroupView(members, mayStartEmpty);
         RatisReplica replica = replicas.get(groupId);
         if (replica == null) {
+            replica = takeAhead(groupId, members, machine).orElseGet(() -> create(groupId, view, machine));
+            if (adoptsCopies) {
+                replica.adoptCopy();
+            }
+            replicas.put(groupId, replica);
+        }
+        replica.supervisor().takePart(view);
+        return replica;
+    }
+
+    @Override
+    public synchronized void loadAhead(long groupId, List<String> likelyMembers, ReplicatedMachine machine) {
+        if (!closed && !replicas.containsKey(groupId) && !ahead.containsKey(groupId) && !unborn.contains(groupId)) {
+            RatisReplica replica = create(groupId, new GroupView(likelyMembers, false), machine);
+            ahead.put(groupId, replica);
+            replica.supervisor().start();
+        }
+    }
+
+    private Optional<RatisReplica> takeAhead(long groupId, List<String> members, ReplicatedMachine machine) {
+        RatisReplica loading = ahead.get(groupId);
+        if (loading != null && !loading.supervisor().wasMadeFor(members, machine)) {
+            stop(groupId, ahead);
+        }
+        return Optional.ofNullable(ahead.remove(groupId));
+    }
+
+    private RatisReplica create(long groupId, GroupView view, ReplicatedMachine machine) {
             var link = new GroupLink(peers, groupId, tuning);
             var files = files(link);
             if (machine instanceof ErasableEntries entries) {
@@ -131,16 +162,8 @@ public final class RatisHost implements RaftHost {
             if (unborn.remove(groupId)) {
                 gate.beginWithoutPast(view);
             }
-            if (adoptsCopies) {
-                gate.adoptCopy();
-            }
-            var parts = new ReplicaParts(link, files, gate, snapshotter, pool, appenders, restoreTurns);
-            replica = new RatisReplica(parts, machine, view, copier, metrics);
-            replicas.put(groupId, replica);
-            replica.supervisor().start();
-        }
-        replica.supervisor().setView(view);
-        return replica;
+        var parts = new ReplicaParts(link, files, gate, snapshotter, pool, appenders, restoreTurns);
+        return new RatisReplica(parts, machine, view, copier, metrics);
     }
 
     /** The replica adopts or deletes the seed when it runs. No lock is taken, since a machine calls this from an apply. */
@@ -151,6 +174,7 @@ public final class RatisHost implements RaftHost {
 
     @Override
     public synchronized void expectNew(long groupId) throws IOException {
+        stop(groupId, ahead);
         if (!replicas.containsKey(groupId) && !unborn.contains(groupId)) {
             files(new GroupLink(peers, groupId, tuning)).markUnborn();
             unborn.add(groupId);
@@ -159,6 +183,7 @@ public final class RatisHost implements RaftHost {
 
     @Override
     public synchronized void noteNeverJoined(long groupId) throws IOException {
+        stop(groupId, ahead);
         if (!replicas.containsKey(groupId)) {
             files(new GroupLink(peers, groupId, tuning)).markUnborn();
         }
@@ -166,11 +191,16 @@ public final class RatisHost implements RaftHost {
 
     @Override
     public void stop(long groupId) {
-        RatisReplica replica = replicas.get(groupId);
+        stop(groupId, ahead);
+        stop(groupId, replicas);
+    }
+
+    private static void stop(long groupId, Map<Long, RatisReplica> among) {
+        RatisReplica replica = among.get(groupId);
         if (replica != null) {
             replica.supervisor().beginClosing();
             replica.supervisor().awaitClosed();
-            replicas.remove(groupId);
+            among.remove(groupId);
         }
     }
 
@@ -248,6 +278,7 @@ public final class RatisHost implements RaftHost {
         synchronized (this) {
             closed = true;
         }
+        ahead.keySet().forEach(groupId -> stop(groupId, ahead));
         replicas.values().forEach(replica -> replica.supervisor().beginClosing());
         replicas.values().forEach(replica -> replica.supervisor().awaitClosed());
         leftKeys.sweep(copier::isLending);

@@ -60,6 +60,7 @@ final class Supervisor {
     private final CountDownLatch closing = new CountDownLatch(1);
     private final AtomicReference<@Nullable Imposition> override = new AtomicReference<>();
     private volatile GroupView view;
+    private volatile boolean takesPart;
     private volatile @Nullable RatisRun run;
     private volatile @Nullable FileWatch watch;
     private volatile String problem = "starting";
@@ -93,12 +94,22 @@ final class Supervisor {
                 .unstarted(this::supervise);
     }
 
-    void start() {
-        thread.start();
+    synchronized void start() {
+        if (thread.getState() == Thread.State.NEW) {
+            thread.start();
+        }
     }
 
-    void setView(GroupView newView) {
+    /** Until the first call, a replica that was {@linkplain #start started} only loads. */
+    synchronized void takePart(GroupView newView) {
         view = newView;
+        takesPart = true;
+        start();
+    }
+
+    @SuppressWarnings("ReferenceEquality") // The very machine that it has loaded.
+    boolean wasMadeFor(List<String> members, ReplicatedMachine other) {
+        return view.members().equals(members) && machine == other;
     }
 
     Optional<RatisRun> run() {
@@ -170,8 +181,12 @@ final class Supervisor {
             long failedNanos = System.nanoTime();
             while (!closing.await(pause.toNanos(), TimeUnit.NANOSECONDS)) {
                 try {
-                    testifier.offerIfUnheard(view.members());
-                    step();
+                    if (takesPart) {
+                        testifier.offerIfUnheard(view.members());
+                        step();
+                    } else {
+                        loadAhead();
+                    }
                     run().ifPresent(RatisRun::resignIfFarFromAll);
                     boolean passesOnLead = run().filter(RatisRun::passOnLead).isPresent();
                     boolean mayBeAwaited = passesOnLead || !parts.gate().isOpen();
@@ -230,6 +245,16 @@ final class Supervisor {
             if (closing.await(SEED_POLL_MILLIS, TimeUnit.MILLISECONDS)) {
                 return;
             }
+        }
+    }
+
+    private void loadAhead() throws IOException, InterruptedException {
+        if (run == null && !election.isUnderWay()) {
+            startRun();
+        }
+        RatisRun current = run;
+        if (current != null) {
+            current.loader().load();
         }
     }
 
@@ -308,7 +333,7 @@ final class Supervisor {
         boolean beginsAlone = view.mayStartEmpty()
                 && view.members().equals(List.of(parts.link().self()))
                 && !Files.exists(files.directory());
-        BooleanSupplier isSpare = () -> SpareRule.isSpare(parts, view);
+        BooleanSupplier isSpare = () -> takesPart && SpareRule.isSpare(parts, view);
         // Nobody waits for a sole member's vote, and nobody could mend what it had begun to build on.
         long lastIndex =
                 (view.members().size() == 1 ? files.recover(isSpare) : files.recoverQuickly(isSpare)).getIndex();
