@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
  */
 final class HeadStart {
     private static final Logger LOG = LoggerFactory.getLogger(HeadStart.class);
-    private static final FileFormat FORMAT = new FileFormat("HCLE", 1);
+    private static final FileFormat FORMAT = new FileFormat("HCLP", 1);
 
     /** Nothing erases the listeners in such a machine's memory at their horizon, so it must not last. */
     static final Duration LONGEST = Duration.ofSeconds(30);
