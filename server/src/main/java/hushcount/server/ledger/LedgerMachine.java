@@ -36,6 +36,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +67,9 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
 
         /** See {@link LoadOrder}. */
         boolean loadsLater(int shard);
+
+        /** See {@link LedgerService#isBusyWithLeads}. */
+        boolean isBusyWithLeads();
 
         void chunkAdded();
 
@@ -125,6 +129,8 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
     private final AtomicInteger agreedFirstDay = new AtomicInteger();
     /** Guards the committed state, and keeps the commits that the judge is given in their order. */
     private final Lock lock = new ReentrantLock();
+
+    private final AtomicLong bytesSinceSnapshot = new AtomicLong();
 
     private volatile @Nullable Replica replica;
     private volatile @Nullable Loaded loaded;
@@ -196,6 +202,11 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
         return unwrittenBytes();
     }
 
+    /** Of the entries that a start would have to apply again. */
+    long bytesSinceSnapshot() {
+        return bytesSinceSnapshot.get();
+    }
+
     /** The effects that are only in the heap. */
     final long unwrittenBytes() {
         Loaded state = loaded;
@@ -260,11 +271,11 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
         areSlotsAwaited = awaited;
     }
 
-    /** See {@link ShardFiles#setRoomToGrow}. */
-    void setRoomToGrow(double room) {
+    /** See {@link ShardFiles#sizeTails}. */
+    void sizeTails(double roomToGrow, double quickTailShare) {
         Loaded state = loaded;
         if (state != null) {
-            state.files.setRoomToGrow(room);
+            state.files.sizeTails(roomToGrow, quickTailShare);
         }
     }
 
@@ -313,11 +324,13 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
             int kept = firstDayToSpare();
             boolean erases = state.files.days().stream().anyMatch(day -> day < kept);
             state.files.eraseBefore(kept);
+            UpkeepTurn.Step due =
+                    surroundings.isBusyWithLeads() ? state.files::workWithoutCheckpoints : state.files::work;
             if (erases) {
                 surroundings.listenersDropped(shard);
             } else if (failedAudit != null) {
                 return false;
-            } else if (kept < firstKeptDay.get() || !setting.threads.upkeepTurn.take(state.files::work)) {
+            } else if (kept < firstKeptDay.get() || !setting.threads.upkeepTurn.take(due)) {
                 Standing now = standing;
                 return now != null && state.rounds.step(now.openMinute(), firstKeptDay.get());
             }
@@ -369,6 +382,7 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
         try {
             check();
             Loaded state = current();
+            bytesSinceSnapshot.addAndGet(bytes.length);
             JudgedEntry entry = JudgedEntry.decode(bytes);
             Standing before = state.committed.standing();
             Optional<Committed.Outcome> outcome = state.committed.apply(
@@ -432,11 +446,17 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
     }
 
     @Override
+    public boolean checksAsItReads(Path file) {
+        return isStateFile(file) || Outbox.isSegment(file);
+    }
+
+    @Override
     public Remainder snapshot(Path snapshot) throws IOException {
         lock.lock();
         try {
             check();
             Loaded state = current();
+            bytesSinceSnapshot.set(0);
             Remainder rows = linkOutbox(snapshot);
             byte[] committed = state.committed.encode();
             Capture capture = state.files.capture(state.files.range());
@@ -473,6 +493,11 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
     }
 
     @Override
+    public boolean checksLater() {
+        return surroundings.isBusyWithLeads();
+    }
+
+    @Override
     public boolean mayCopy(long bytes, long replacedBytes) {
         lacksDisk = !surroundings.admitsCopy(shard, bytes, replacedBytes);
         return !lacksDisk;
@@ -501,6 +526,7 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
             loaded = null;
             standing = null;
             failure = null;
+            bytesSinceSnapshot.set(0);
             if (state != null) {
                 state.judge.close();
                 state.files.close();
