@@ -139,11 +139,13 @@ final class HeadStart {
         }
     }
 
+    /** The controller's nodes are not idle meanwhile, and all others wait for them. */
     private Note noteOf(Topology topology) {
+        boolean waitsIdly = !topology.roster().controller().heldBy(self);
         return new Note(
                 topology.origin(),
                 topology.ledgers().stream()
-                        .filter(this::isOrdinaryLead)
+                        .filter(shard -> waitsIdly && isOrdinaryLead(shard))
                         .map(shard -> new Lead(shard.id(), shard.placement().members(), shard.lastRescue()))
                         .toList());
     }
