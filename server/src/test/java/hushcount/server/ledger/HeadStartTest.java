@@ -1,11 +1,11 @@
 package hushcount.server.ledger;
 
-import hushcount.formats.Minutes;
 import static hushcount.server.ledger.BareLedgers.until;
 import static hushcount.server.ledger.Fixtures.NOON;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.env.Environment;
+import hushcount.formats.Minutes;
 import hushcount.server.ledger.Fixtures.Event;
 import hushcount.server.raft.RaftHost;
 import hushcount.server.raft.host.RatisHost;

@@ -144,24 +144,24 @@ public final class RatisHost implements RaftHost {
     }
 
     private RatisReplica create(long groupId, GroupView view, ReplicatedMachine machine) {
-            var link = new GroupLink(peers, groupId, tuning);
-            var files = files(link);
-            if (machine instanceof ErasableEntries entries) {
-                files.log().encrypt(entries);
-            }
-            var snapshotter = new Snapshotter(files, tuning, snapshotTurn, metrics.snapshotsWritten());
-            var gate = new Gate(
-                    Environment.SYSTEM,
-                    link.self(),
-                    tuning,
-                    files,
-                    link.survey(),
-                    relay -> link.through(relay)::standing,
-                    link::announceSuccession,
-                    new Testimonies(Environment.SYSTEM, tuning));
-            if (unborn.remove(groupId)) {
-                gate.beginWithoutPast(view);
-            }
+        var link = new GroupLink(peers, groupId, tuning);
+        var files = files(link);
+        if (machine instanceof ErasableEntries entries) {
+            files.log().encrypt(entries);
+        }
+        var snapshotter = new Snapshotter(files, tuning, snapshotTurn, metrics.snapshotsWritten());
+        var gate = new Gate(
+                Environment.SYSTEM,
+                link.self(),
+                tuning,
+                files,
+                link.survey(),
+                relay -> link.through(relay)::standing,
+                link::announceSuccession,
+                new Testimonies(Environment.SYSTEM, tuning));
+        if (unborn.remove(groupId)) {
+            gate.beginWithoutPast(view);
+        }
         var parts = new ReplicaParts(link, files, gate, snapshotter, pool, appenders, restoreTurns);
         return new RatisReplica(parts, machine, view, copier, metrics);
     }
