@@ -16,7 +16,7 @@ The machine's other cores and its disk were very busy, so one build's processor 
 
 ## Where the time goes
 
-Temporary timers in the leader gave these medians, in ms, with a client that already sent on the beat:
+Temporary timers in the leader gave these medians, in ms, with a trial client that sent on the beat:
 
 | | 60,000 events a second a node | 116,000 |
 |---|---|---|
@@ -43,7 +43,7 @@ At 17,000 a node made 2,100 system calls a second, of which 790 were futexes and
 Busy shards sent next to no heartbeats or commit notices.
 
 On 48 real servers at 17,000 events a second, 42% of a core was busy. The network's tunnel took 9 points, the kernel about 8, the connections' threads 5, and the optimizing compiler 4.
-Raft's threads, with the log and its syncs, took 2.8, and the leader's thread, the upkeep and the reports 0.9. **So the guess was wrong:** the fixed cost is mostly packets, and of about 870 that a server sent each second, Raft's calls and answers were about 30 messages.
+Raft's threads, with the log and its syncs, took 2.8, and the leader's thread, the upkeep and the reports 0.9. **So the guess was wrong:** the fixed cost is mostly packets, and a server sent about 870 of them a second, but only about 30 of Raft's messages.
 
 ## What changed
 
