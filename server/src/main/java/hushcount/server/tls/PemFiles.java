@@ -9,8 +9,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
 import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
+import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.Base64;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.openssl.PEMKeyPair;
 import org.bouncycastle.openssl.PEMParser;
@@ -20,10 +27,29 @@ import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
 
 /** Keys and certificates as PEM files, written atomically and readable by their owner alone. */
 final class PemFiles {
+    private static final Pattern PKCS8 =
+            Pattern.compile("-----BEGIN PRIVATE KEY-----([^-]+)-----END PRIVATE KEY-----\\s*");
+
     private PemFiles() {}
 
     static PrivateKey readKey(Path file) throws IOException {
-        return parseKey(Files.readString(file, ISO_8859_1), file.toString());
+        String text = Files.readString(file, ISO_8859_1);
+        Optional<PrivateKey> own = parseOwnKey(text);
+        return own.isPresent() ? own.get() : parseKey(text, file.toString());
+    }
+
+    /** Bouncy Castle's jars are signed, so no cache holds their classes, and a node would check the signatures at every start. */
+    private static Optional<PrivateKey> parseOwnKey(String text) {
+        Matcher block = PKCS8.matcher(text);
+        try {
+            return block.matches()
+                    ? Optional.of(KeyFactory.getInstance("EC")
+                            .generatePrivate(new PKCS8EncodedKeySpec(
+                                    Base64.getMimeDecoder().decode(block.group(1)))))
+                    : Optional.empty();
+        } catch (GeneralSecurityException | IllegalArgumentException ofAnotherKind) {
+            return Optional.empty();
+        }
     }
 
     static PrivateKey parseKey(String text, String origin) throws IOException {

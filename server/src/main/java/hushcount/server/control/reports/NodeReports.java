@@ -11,7 +11,9 @@ import hushcount.server.view.LedgerShard;
 import hushcount.server.view.Roster;
 import hushcount.server.view.Topology;
 import hushcount.server.view.View;
+import java.time.Duration;
 import java.util.HashMap;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -37,6 +39,7 @@ public final class NodeReports {
     private final Laggards laggards = new Laggards();
     private final SlowNewcomers slowNewcomers = new SlowNewcomers();
     private final CounterDuties counterDuties = new CounterDuties();
+    private final BusyNodes busyNodes = new BusyNodes();
     private final ReportAges ages = new ReportAges();
     private List<String> doubted = List.of();
     private List<String> controllerVoters = List.of();
@@ -225,6 +228,15 @@ public final class NodeReports {
                         .collect(Collectors.toSet()),
                 view.topology().roster().nodes().size(),
                 nowMillis);
+        busyNodes.watch(
+                heard.keySet().stream().flatMap(node -> report(node).stream()).toList(),
+                view.topology().copyingNodes(),
+                nowMillis);
+    }
+
+    /** The range of a node's latest figures; empty unless they all are of the work that it has now. */
+    public Optional<IntSummaryStatistics> busyPercent(String node) {
+        return busyNodes.percentOf(node, nowMillis);
     }
 
     /** The members that are up, and that a failover could not count on: their leader finds them slow, or has left them out. */
@@ -279,6 +291,11 @@ public final class NodeReports {
     /** Whether a node is up, but for so short a time that its copies may not be at work yet. */
     public boolean hasJustReturned(String node) {
         return silence.hasJustReturned(node);
+    }
+
+    /** Since it returned, or first reported to this leader. */
+    public boolean isUpForLessThan(Duration time, String node) {
+        return silence.isUpForLessThan(time, node);
     }
 
     /** Whether a node is not up, but has been silent for less than its lease lasts. */

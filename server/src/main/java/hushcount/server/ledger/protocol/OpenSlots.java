@@ -174,6 +174,23 @@ final class OpenSlots {
         firstKeptDay = 0;
     }
 
+    /** Gives up the open slots that lie wholly within a child's range. One that reaches into both halves stays. */
+    void handOver(HashRange child, SplitSlots to) {
+        for (Placed one : placed()) {
+            HashRange range = one.held.range();
+            if (one.held.slot != null && child.contains(range.first()) && child.contains(range.last())) {
+                to.add(one.day.day, one.day.takeOut(one.held));
+            }
+        }
+    }
+
+    /** For a child that has opened and applied nothing yet. */
+    void inherit(SplitSlots from) {
+        for (int day : recent.newest().reading.days()) {
+            from.take(day).forEach(days.computeIfAbsent(day, DaySlots::new)::put);
+        }
+    }
+
     private List<Placed> placed() {
         List<Placed> all = new ArrayList<>();
         days().forEach(day -> day.all().forEach(held -> all.add(new Placed(day, held))));
@@ -215,7 +232,8 @@ final class OpenSlots {
     }
 
     private Held open(DaySlots day, SlotInfo info, boolean awaited) {
-        Held held = new Held(info, null);
+        // The allowance follows what is needed, so it must not fall back to the files' estimate while the slot opens.
+        Held held = new Held(new SlotInfo(info.range(), info.generation(), day.bytesWhenOpen(info)), null);
         held.awaited = awaited;
         if (info.generation() == NO_GENERATION) {
             held.slot = Slot.empty(Objects.requireNonNull(day.calibration), info.range(), 0);

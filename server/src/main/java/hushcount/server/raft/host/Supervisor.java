@@ -60,6 +60,7 @@ final class Supervisor {
     private final CountDownLatch closing = new CountDownLatch(1);
     private final AtomicReference<@Nullable Imposition> override = new AtomicReference<>();
     private volatile GroupView view;
+    private volatile boolean takesPart;
     private volatile @Nullable RatisRun run;
     private volatile @Nullable FileWatch watch;
     private volatile String problem = "starting";
@@ -93,12 +94,22 @@ final class Supervisor {
                 .unstarted(this::supervise);
     }
 
-    void start() {
-        thread.start();
+    synchronized void start() {
+        if (thread.getState() == Thread.State.NEW) {
+            thread.start();
+        }
     }
 
-    void setView(GroupView newView) {
+    /** Until the first call, a replica that was {@linkplain #start started} only loads. */
+    synchronized void takePart(GroupView newView) {
         view = newView;
+        takesPart = true;
+        start();
+    }
+
+    @SuppressWarnings("ReferenceEquality") // The very machine that it has loaded.
+    boolean wasMadeFor(List<String> members, ReplicatedMachine other) {
+        return view.members().equals(members) && machine == other;
     }
 
     Optional<RatisRun> run() {
@@ -170,11 +181,17 @@ final class Supervisor {
             long failedNanos = System.nanoTime();
             while (!closing.await(pause.toNanos(), TimeUnit.NANOSECONDS)) {
                 try {
-                    testifier.offerIfUnheard(view.members());
-                    step();
+                    if (takesPart) {
+                        testifier.offerIfUnheard(view.members());
+                        step();
+                    } else {
+                        loadAhead();
+                    }
                     run().ifPresent(RatisRun::resignIfFarFromAll);
                     boolean passesOnLead = run().filter(RatisRun::passOnLead).isPresent();
-                    pause = tuning.electionTimeout().dividedBy(parts.gate().isOpen() && !passesOnLead ? 2 : 8);
+                    boolean mayBeAwaited = passesOnLead || !parts.gate().isOpen();
+                    (mayBeAwaited ? Urgency.VERDICT : Urgency.BULK).adopt();
+                    pause = tuning.electionTimeout().dividedBy(mayBeAwaited ? 8 : 2);
                     // A short run proves nothing. A replica that fails as soon as it leads would win every election,
                     // if it always came back before the others' time-outs.
                     if (System.nanoTime() - failedNanos > tuning.patience().toNanos()) {
@@ -231,6 +248,16 @@ final class Supervisor {
         }
     }
 
+    private void loadAhead() throws IOException, InterruptedException {
+        if (run == null && !election.isUnderWay()) {
+            startRun();
+        }
+        RatisRun current = run;
+        if (current != null) {
+            current.loader().load();
+        }
+    }
+
     private void step() throws IOException, InterruptedException {
         Imposition order = override.get();
         if (order != null) {
@@ -270,9 +297,7 @@ final class Supervisor {
             files.markErasing();
             install(snapshot.get());
         } else {
-            if (parts.gate().advance(current::standing, current::lastSynced, view)) {
-                current.allowElections();
-            }
+            advanceGate(current);
             if (parts.gate().isOpen()) {
                 current.standDuringChange();
             }
@@ -281,8 +306,14 @@ final class Supervisor {
         }
     }
 
+    private void advanceGate(RatisRun current) throws IOException {
+        if (parts.gate().advance(current::standing, current::lastSynced, view)) {
+            current.allowElections();
+        }
+    }
+
     /** The group lacks a member meanwhile, so it is urgent. Ratis's threads get their urgency from this one, too. */
-    private void startRun() throws IOException {
+    private void startRun() throws IOException, InterruptedException {
         Urgency.VERDICT.adopt();
         try {
             recoverFiles();
@@ -296,6 +327,11 @@ final class Supervisor {
             owesTestimonyFromFiles = false;
             testifier.forgetLastRun();
             run = started;
+            // All producers wait for a split's child, and a busy node would give the next steps no time.
+            if (parts.gate().awaitsOnlySeed() && files.snapshotLabel().equals(SnapshotLabel.SEED)) {
+                started.loader().load();
+                advanceGate(started);
+            }
         } finally {
             Urgency.BULK.adopt();
         }
@@ -306,7 +342,7 @@ final class Supervisor {
         boolean beginsAlone = view.mayStartEmpty()
                 && view.members().equals(List.of(parts.link().self()))
                 && !Files.exists(files.directory());
-        BooleanSupplier isSpare = () -> SpareRule.isSpare(parts, view);
+        BooleanSupplier isSpare = () -> takesPart && SpareRule.isSpare(parts, view);
         // Nobody waits for a sole member's vote, and nobody could mend what it had begun to build on.
         long lastIndex =
                 (view.members().size() == 1 ? files.recover(isSpare) : files.recoverQuickly(isSpare)).getIndex();

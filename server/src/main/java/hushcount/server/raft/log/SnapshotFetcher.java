@@ -1,5 +1,6 @@
 package hushcount.server.raft.log;
 
+import hushcount.env.Urgency;
 import hushcount.rpc.RpcException;
 import hushcount.server.raft.ReplicatedMachine;
 import hushcount.server.store.DamagedFileException;
@@ -74,10 +75,8 @@ public final class SnapshotFetcher {
             }
             arrived = false;
             files.noteFetching(true);
-            copying = Thread.ofPlatform()
-                    .daemon()
-                    .name("raft-" + groupId + "-fetch")
-                    .start(() -> fetch(offer, heldBytes));
+            copying = Urgency.BULK.daemons("raft-" + groupId + "-fetch").newThread(() -> fetch(offer, heldBytes));
+            copying.start();
         }
         return false;
     }

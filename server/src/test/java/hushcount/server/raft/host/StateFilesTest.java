@@ -3,6 +3,7 @@ package hushcount.server.raft.host;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.fixtures.Lengthy;
+import hushcount.server.peer.PeerMethod;
 import hushcount.server.raft.ReplicaStatus;
 import hushcount.server.raft.log.ReplicaFiles;
 import hushcount.server.store.Directories;
@@ -91,6 +92,38 @@ class StateFilesTest {
         group.assertNothingLost();
     }
 
+    @Test
+    void aLoadThatHasBegunGivesWayToo() {
+        group.stop("c");
+        group.write(3, TestGroup.SMALL);
+        NumberList machine = machine("c");
+        var mayRestore = new CompletableFuture<Void>();
+        machine.mayRestore = mayRestore;
+        group.start("c", machine);
+        group.await("the restore", () -> machine.restoring != null);
+
+        machine.loadsLater = true;
+        mayRestore.complete(null);
+        group.await("a few waits", () -> machine.waits.get() > 3);
+        assertThat(group.status("c").appliedIndex()).isNegative();
+
+        machine.loadsLater = false;
+        group.assertNothingLost();
+    }
+
+    @Test
+    void theFilesAreNotReadThroughWhileTheNodeNeedsItsDisk() throws IOException {
+        crash("c");
+        NumberList machine = machine("c");
+        machine.checksLater = true;
+        group.start("c", machine);
+        group.await("a few waits", () -> machine.waits.get() > 3);
+        assertThat(group.node("c").replica().hasCheckedFiles()).isFalse();
+
+        machine.checksLater = false;
+        group.await("the check", () -> group.node("c").replica().hasCheckedFiles());
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aDamagedCopyIsRefilledBeforeItCountsAsChecked(boolean orderly) throws IOException {
@@ -141,6 +174,24 @@ class StateFilesTest {
         group.start("c", machine("c"));
         group.assertNothingLost();
         assertThat(group.node("c").copier().fetchedBytes()).isZero();
+    }
+
+    @Test
+    void aMemberThatLostItsVoteWhileAwayIsOfferedNoSnapshotIfTheLogHasWhatItLacks() {
+        group.stopAll();
+        group.members().forEach(node -> group.start(node, machine(node)));
+        group.assertNothingLost();
+        group.stop("c");
+        group.changeMembers("a", "b");
+        group.write(2, TestGroup.SMALL);
+        long offers = group.network.callsOf(PeerMethod.RAFT_OFFER_SNAPSHOT);
+
+        group.announce("a", "b", "c");
+        group.start("c", machine("c"));
+        group.changeMembers("a", "b", "c");
+
+        group.assertNothingLost();
+        assertThat(group.network.callsOf(PeerMethod.RAFT_OFFER_SNAPSHOT)).isEqualTo(offers);
     }
 
     @Test
