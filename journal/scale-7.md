@@ -67,3 +67,29 @@ This was a6baff4c, before any of the speed work. Shares are the median server's,
 
 **The question, written before the run.** With the first changes in, what stands in the way on the same two clusters, and what does a kill of all wait for in cells?
 One machine shows neither the tunnels' cost nor a restart with so much state, and the answer decides the last changes.
+
+The build was 9d0b28b7, on other machines than before. Counts were right and every event got a verdict, but the kill in cells was not checked: its producers' files were not fetched.
+
+| | Before | Halfway |
+|---|---|---|
+| Nine: a probe's wait at splits | 17 to 19 s | 0.4 and 1.0 s, and 2.3 s with memory full |
+| Nine: a kill of all | 181 s at 1.6 GB | 51 s at 1.4 GB |
+| Forty-eight: a kill of all at 0.7 GB | | 35 s |
+| The median server's idle time at 17,000; at 58,000 | 57; 34% | 67; 45% |
+| Packets a second at 17,000 | 1,600 | 1,030 |
+| Ack p50; p99 at 17,000 | 0.44; 1.0 s | **0.76;** 1.0 s |
+| The same at 58,000 | 0.56; 3.6 s | **0.77;** 1.2 s |
+| A zone's return: the probe; the load's p99 | 4.2; 9.1 s | **8.9; 15 s** |
+| Goodput for each server at 117,000; the median's idle time | 87,000, then 58,000; 16% | 81,000, then 91,000; 34% |
+
+The run found three faults in the new work:
+
+- **Shifts of work began in the cold first minute, on nodes that were half idle.** Sixty-two of them left nodes with 0 to 3 leads and 1 to 5 copies. One that had been given a fourth copy set the rate for the whole overload.
+  Among the nine, a node led from 0.7 to 2.1 GB at the kill. When one disk stalled for 10 s, its leads went to nodes without memory for them, and the probe waited 22 s.
+- **The common beat of clients and doors raised the typical wait to 0.76 s at any rate.** The machines' clocks were up to 84 ms apart.
+- **A split that was ordered before the kill ran during the start.** Its child had no leader for 23 s, and was the last 20 s of the nine's wait.
+
+## 258 servers
+
+**The question, written before the run.** What are all seven figures of the last build, at the size for which they were set, and what stands in the way of those that it misses?
+Cells begin at 256 nodes, and the tail grows with the number of uneven machines, so no smaller cluster can say. The nine run beside them.
