@@ -89,6 +89,13 @@ The run found three faults in the new work:
 - **The common beat of clients and doors raised the typical wait to 0.76 s at any rate.** The machines' clocks were up to 84 ms apart.
 - **A split that was ordered before the kill ran during the start.** Its child had no leader for 23 s, and was the last 20 s of the nine's wait.
 
+One machine had hidden the first two, so their mends were tried on the forty-eight (a8fe36fd, without `train`). Counts were right. These machines were less even, and some hosts took 30 to 40%.
+
+- The p50 at 17,000 was 0.43 s again. Flushes rose from 42 to 70 a second.
+- There were 21 shifts. At 58,000 one slow server was saturated for two minutes before its lead moved, and the p99 was 6 to 20 s.
+- The zone's return cost the probe 4.2 s, and the load a p99 of 5.2 s.
+- Offered 117,000, a server took 80,000 and then 93,000, with the median 22 to 26% idle. Of the two that set the rate, one lost 30% to its host. The other had looked idle after it shed a copy, and was given a second lead.
+
 ## 258 servers
 
 **The question, written before the run.** What are all seven figures of the last build, at the size for which they were set, and what stands in the way of those that it misses?
