@@ -1,77 +1,87 @@
-# One beat for clients, doors and leaders
+# One beat for a shard's entries, and a node's fixed cost
+
+**On three one-core nodes the typical verdict fell from 0.21 to 0.12 s, with no more messages. The aim of 0.1 s is missed, and a node's processor time did not fall measurably.**
+This entry follows [transport.md](transport.md), and covers the leader, Raft and a node's timers.
 
 ## The problem
 
-On 258 one-core servers a typical verdict took 0.58 s at any rate, and a server was 43% busy at 17,000 events a second. A leader needs 20 to 30 ms from its last batch to its answer.
-The rest was waiting. The client, the door and the leader each gathered events on a timer of its own, and a caller's buffer waits for the slowest of all shards, so it paid nearly each timer in full.
+On 258 one-core servers a typical verdict took 0.2 to 0.6 s, and a server was 43% busy at 17,000 events a second. The guess was that Raft's heartbeats, syncs and
+changes of thread caused both.
 
-48 real servers in cells of 12, with 96 producers, showed where the fixed cost lies. At 17,000 events a second each had 740 packets in and 870 out, its tunnel took 9% of the core, and the threads of rpc took 5%.
+## Method
 
-| Calls that a server makes in a second, each with an answer | Measured on 48, at 17,000; at 58,000 | On 258, by arithmetic | The same on the beat |
-|---|---|---|---|
-| Door to leader | 133; 121 | 156 | 47 |
-| Envelopes that it takes from producers | About 35 | 35 | 39 |
-| Credits for rows | 10; 25 | 15 to 45 | The same |
-| Raft's appends and heartbeats | 13; 14 | 14 | 6 appends and about 10 heartbeats |
-| All others | 13 | 13 | 13 |
+Three nodes had one pinned core each, TLS, real noise and no ahead-of-time cache. 16 Java clients on a fourth core sent the load of `bench/run fleet`, with 30 events a listener.
+After about a minute of warming up, each rate ran for 15 s or more. The seconds around a minute's end are left out of the counts, and the compilers are counted apart.
+The machine's other cores and its disk were very busy, so one build's processor times differ by up to a fifth. Five leads a node came from a patch to the first plan.
 
-Both ends send and receive, so a call costs the cluster four messages, and about as many bare acknowledgements. The second hop was two thirds of all.
+## Where the time goes
 
-## The design
+Temporary timers in the leader gave these medians, in ms, with a trial client that sent on the beat:
 
-All three gather on the wall clock's `Beat` of 160 ms. Clients leave a little before it, doors 15 ms before it, and a leader logs once its usual number of parts has come. So an event waits once.
-A client of more than 13 nodes, or of cells, takes every second beat, which is about the rate of requests that it had. All producers take the same beats, so doors and leaders have nothing to do on the others.
-No message changed. A released client, or one with a wrong clock, waits for the door's and the leader's next beat.
+| | 60,000 events a second a node | 116,000 |
+|---|---|---|
+| Screening and judging | 5 | 11 |
+| The round trip to a follower | 8 | 11 |
+| Of that, its write and two syncs | 3.5 | 5 |
+| Checking the rows and applying | 1.5 | 5 |
+| **From cutting the entry to the answer** | **20** | **32** |
 
-| Option | Outcome |
+So nine tenths of 6.0.0's 210 ms were waiting. A client gathered for 160 ms, and then the leader did, on a beat of its own steady clock. In a cell the door waited too.
+
+One node of 6.0.0, each second. The rows with one lead have three runs, and those with five have one.
+
+| Leads | Events | Processor, ms | Compilers, ms | Times scheduled | Packets, with the clients' |
+|---|---|---|---|---|---|
+| 1 | None | 46 to 47 | 13 to 19 | 230 | 60 |
+| 1 | 17,000 | 139 to 165 | 48 to 76 | 740 | 490 |
+| 1 | 60,000 | 219 to 251 | 54 to 77 | 860 | 615 |
+| 5 | None | 45 | 41 | 470 | 100 |
+| 5 | 17,000 | 168 | 157 | 1,890 | 520 |
+| 5 | 60,000 | 287 | 91 | 1,990 | 745 |
+
+At 17,000 a node made 2,100 system calls a second, of which 790 were futexes and 39 syncs. With five leads, on the new build, they were 4,000, 1,890 and 187. A thread is scheduled about nine times for each append, mostly after a wait for the disk.
+Busy shards sent next to no heartbeats or commit notices.
+
+On 48 real servers at 17,000 events a second, 42% of a core was busy. The network's tunnel took 9 points, the kernel about 8, the connections' threads 5, and the optimizing compiler 4.
+Raft's threads, with the log and its syncs, took 2.8, and the leader's thread, the upkeep and the reports 0.9. **So the guess was wrong:** the fixed cost is mostly packets, and a server sent about 870 of them a second, but only about 30 of Raft's messages.
+
+## What changed
+
+| Change | Gain |
 |---|---|
-| Shorter timers | Not built. Messages and log entries grow as the waits shrink. |
-| Cells on every beat | Not built. By arithmetic a verdict takes 0.19 s in place of 0.32, but the second hop falls by 40% in place of 70%, envelopes double, and a leader has 100 ms to answer before its producers miss a beat. |
-| A lane that missed its departure leaves as soon as it is answered | Built first. It then stayed out of step for good: each batch waited a beat at the leader, and so missed the next departure too. Such a lane now waits for the next beat that it can make. |
-| A leader that logs at once whenever it has saved up an entry | With a stream on every second beat it always has. The first part of each burst went alone, and the median was 0.39 to 0.50 s where it is now 0.33. |
-| Four doors in a cell, which take turns | Not built. It would cut the second hop to a quarter again, but needs four times the producers' connections, and puts four times the bytes through one core at once. |
-| Several batches in flight for a shard | Not built. Keeping a listener's order would take a new message, and on the beat a batch is answered before the next is due. |
-| Rows only every 2 s | Not built. It would save about 1% of a core, but at 58,000 events a second a relay would send 10 MB at once, ahead of verdicts. |
-| No checksum under TLS | Not built. It is 1.2% of the JVM's time, but released peers demand it, and it also guards the copies on both sides of the cipher. |
+| **Entries leave on a beat of the wall clock** (`Beat`), just before which clients and doors send. An entry goes as soon as its usual number of parts has come, within 25 ms of the beat. | None by itself: with 6.0.0's client the median stayed at 210 to 220 ms. With a client that sends on the beat, see below. |
+| A crowd's entry waits for its beat even if the shard has entries saved up, and late senders follow in a second entry. | Not timed. It is for producers that send on every second beat, where a burst's first part would go alone. |
+| The batches that join one entry share one look at the node's memory, disk and backlogs (`Admission`). | That look was 2.7 to 3.7% of a node's samples, and 1.9% on the real servers. It was under 0.6% in one later profile, of an overloaded run. |
+| An answer wakes the leader's thread only if parts wait. A replica's check of its backlog passes through no virtual thread. | 8 and 8 fewer times scheduled a second |
+| The machine's memory is asked once, and the disk's room once for each question. | About 1 ms a second by the profile; too little to show in a run |
 
-Three smaller changes came with it, and were not timed alone.
+All of them, with the new client, in turn with 6.0.0. Latencies are the ranges of the runs' 5 s windows.
 
-- A door's round ran on a virtual thread, which has the lowest priority of a node. It now runs on the alarms' thread.
-- One request of 24 KiB made a client connect to the leader. After any stall of 3 s every producer has one, and the 48 servers had 76 to 97 producers' connections each, where a door should have 8. It now takes 256 KiB in a row.
-- A producer's secret was hashed twice for each request, which was 1.1% of a node.
-
-## On one machine
-
-Each cluster ran once, in turn with a6baff4c, on a busy machine, with TLS and without the ahead-of-time cache. The two figures of a cell are two windows of that run. The new build also had the leaders' other savings, so only the threads of rpc show this change alone.
-
-| | Ack p50, ms | Ack p99, ms | Threads of rpc, % of a core | The load's process, % of a core |
+| Leads; events a second | 6.0.0: median; p99, ms | New | 6.0.0: processor, ms | New |
 |---|---|---|---|---|
-| Three one-core nodes, 16 clients, 180,000 events a second: before | 208, 216 | 336, 529 | 4.7, 4.1 | 26, 26 |
-| On the beat | 165, 149 | 688, 258 | 2.9, 2.8 | 28, 28 |
-| The same with 32 clients and 130,000: before | 198 | 314 | 5.4 | |
-| On the beat | 157 | 319 | 3.1 | |
-| Twelve nodes on four cores, in two cells, 60 clients, 60,000: before | 270, 282 | 671, 708 | 3.6, 3.5 | 43, 40 |
-| On the beat | 323, 328 | 532, 1,656 | 2.0, 1.9 | 24, 20 |
+| 1; 17,000 | 200 to 227; 316 to 336 | 108 to 138; 190 to 326 | 151, 165, 139 | 152, 161, 159 |
+| 1; 60,000 | 191 to 221; 323 to 339 | 117 to 132; 202 to 338 | 219, 251, 225 | 214, 230, 234 |
+| 5; 17,000, once | 256 to 259; 340 to 415 | 119 to 124; 204 to 210 | 168 | 193 |
+| 5; 60,000, once | 267 to 278; 471 to 482 | 128 to 136; 211 to 280 | 287 | 265 |
 
-In the cells, a door's calls fell from 70 a second to 18. **But the median rose there:** a cell of six had a round of only 36 ms, and with two doors a client was hardly rationed. The beat's 0.33 s should not depend on the cluster's size, where the old waits grew with it.
-The p99 of 1,656 ms was one stall, which was not traced.
+One early run took only 17,000 of 150,000 events a second for its first minute, and some batches were told that their node did not lead. The machine's shared disk was stalling then, which is the likely cause. The same build ran normally right after.
 
-FLEET
+Leaving out the wake-up after an answer had a cost that a later reading found: the leader no longer noticed that it was idle between one caller's slow answers, and could have handed a small shard over. `OverloadTest` covers that.
 
-## A zone's return
+## Tried or weighed, and not kept
 
-On those 48 servers a zone came back after 35 s. The servers that had stayed were saturated for 40 s, and sent 30 to 48 MB a second where 9 is usual.
-
-The first guesses were that recounting, which has a release's priority, starved the verdicts, or that handshakes did. The threads' times showed neither: counting took 6% of a returning node, and handshakes 3%.
-The next plan was to pace all catching up. But the counts of calls showed that every shard had offered one snapshot, that each returning node had fetched 1.7 GB, and that none had installed any.
-
-A member that is silent for 15 s loses its vote, and is added again when it returns. Ratis starts such a newcomer at index 0. That entry was long gone, so the leader offered its snapshot, and only then asked where the member's log ended.
-The member caught up from the log, went on copying, and threw the copy away. The leader now asks first. `StateFilesTest` counts the offers.
-
-Three local nodes under 130,000 events a second showed the same after a cut of 35 s, once each: 3 offers and 532 pieces of up to 1 MiB before, and none after. From 5 to 15 s after the return the two that stayed used 34% of a core before and 25% after, compilers aside.
-No wait after the return exceeded 0.7 s with either build, since a local network costs little.
+| Option | Result |
+|---|---|
+| The log's and the appender's threads at a release's priority | Changed back and forth in one run at 116,000 a second, the way to the answer took 28 to 39 ms with either. |
+| The quick compiler after 30 calls in place of 200 | Side by side, once: the interpreter fell from 6 to 2% of the samples, and the other threads' time by a tenth. But the first verdicts came about 5 s later. |
+| Looking for code that is compiled again and again | There is none. Of 32 s of optimizing in a node's first 195 s, 25 fell in the first minute. Later the largest method took 0.7 s. |
+| A beat of 80 ms | Not built. By arithmetic the median would be about 80 ms, for twice the entries, syncs and packets. |
+| Appending past Ratis's retry cache and pending requests | Not built. It is 2.5% of the samples at 17,000, and would repeat Ratis's checks of the lead. |
+| One sync in place of two, or sending to the second follower only now and then | Not built. The first could not tell a damaged last entry from a torn one, and the second leaves an entry on two disks for longer. |
 
 ## What stands in the way
 
-- **0.1 s is not met.** An event waits half a gap, which is 80 or 160 ms, before any work begins. Halving the beat costs a server about 2.5% of a core for its log alone, and doubles its requests.
-- Catching up from the log is still not paced, and shares the network with verdicts.
+- **0.1 s.** An event waits half a beat on average, which is 80 ms. The client sends about 20 ms early, and the answer takes 20 to 30. Only a shorter beat gains more, and it raises the cost of an event.
+- **The fixed cost.** All of Raft and the timers are under 4 of a real server's 42 points, and no part of them has more than 1.
+- **The cost of an event,** about 2 µs here and 3.5 on the real servers. Their profile at 58,000 a second is flat. Judging has 13%, checkpoints and runs 12%, applying 12%, TLS 8%, the warm follower 7%, the log 7% and counters 6%.
+  The checksum under TLS has 1.2%, and a follower's copy of an entry 0.2%. Nothing here changes the ratio to Flink, which was not measured again, or the bytes of [H94](bugs/H94.md).
