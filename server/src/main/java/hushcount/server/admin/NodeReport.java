@@ -3,7 +3,9 @@ package hushcount.server.admin;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import hushcount.server.view.ClockOffset;
 import hushcount.server.view.NodeMemory;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -56,11 +58,32 @@ public record NodeReport(
      * What the node has to work with, beside its memory.
      *
      * @param diskBytes of its whole disk or quota
-     * @param workNanos what one core takes for a fixed piece of work; 0 until that is measured
+     * @param workNanos unused, but 6.0.0 needs the field
+     * @param load null until that is measured, and below level 7
      */
-    public record Machine(int processors, long diskBytes, long workNanos) {
+    public record Machine(
+            int processors,
+            long diskBytes,
+            long workNanos,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            Load load) {
         /** One core and 32 GiB of disk. */
-        public static final Machine SMALL = new Machine(1, 32L << 30, 0);
+        public static final Machine SMALL = new Machine(1, 32L << 30, null);
+
+        public Machine(int processors, long diskBytes, @Nullable Load load) {
+            this(processors, diskBytes, 0, load);
+        }
+    }
+
+    /**
+     * What the machine did in the last {@link #SPAN}.
+     *
+     * @param busyPercent of its processors' time
+     * @param judgedEvents by ledger shard, for those of which it judged any
+     */
+    public record Load(int busyPercent, Map<Integer, Long> judgedEvents) {
+        public static final Duration SPAN = Duration.ofSeconds(30);
     }
 
     /**

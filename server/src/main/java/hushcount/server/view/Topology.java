@@ -60,6 +60,17 @@ public record Topology(
                 .collect(Collectors.toSet());
     }
 
+    /** The nodes that take or give up a copy of a ledger, and the leaders that send one. */
+    public Set<String> copyingNodes() {
+        return ledgers.stream()
+                .map(LedgerShard::placement)
+                .filter(Placement::moving)
+                .flatMap(move -> Stream.of(
+                        move.arriving(), move.leaving(), move.members().subList(0, 1)))
+                .flatMap(List::stream)
+                .collect(Collectors.toSet());
+    }
+
     /** It may have expired. */
     public Optional<Token> token(String secret) {
         return Token.find(tokens, secret);

@@ -7,6 +7,7 @@ import hushcount.server.control.placement.Mover.Cargo;
 import hushcount.server.control.placement.Mover.Throttle;
 import hushcount.server.control.reports.NodeReports;
 import hushcount.server.control.state.ControllerState;
+import hushcount.server.control.state.Duty;
 import hushcount.server.control.state.Policy;
 import hushcount.server.identity.NodeAddress;
 import hushcount.server.store.MemoryShares;
@@ -40,10 +41,13 @@ public final class Planner {
     /** With fewer listeners than this for each node, a small node is no reason for finer shards. */
     private static final double LEAST_BYTES_TO_CUT_BY_SIZE = 16 << 20;
 
-    /** A shard of this many times the size limit splits without waiting for its turn. */
+    /** A shard of this many times the size limit splits as soon as its nodes have no other split. */
     private static final double OVERSIZE = 1.5;
     /** A checkpoint can take a shard that has passed the limit back to this part of it. */
     private static final double NEARLY_TOO_LARGE = 0.85;
+
+    /** From this part of the limit on, it matters which follower succeeds a shard's leader. */
+    private static final double SLOW_TO_OPEN = 1.0 / 8;
 
     private final ControllerState state;
     private final NodeReports nodeReports;
@@ -105,7 +109,7 @@ public final class Planner {
     /** The shards that should leave a node, and for which none of the nodes that could take them has room. */
     public static List<LedgerShard> homeless(ControllerState state, NodeReports nodeReports) {
         Planner planner = new Planner(state, nodeReports);
-        Mover mover = planner.pool.mover(LEDGER_MOVES);
+        Mover mover = planner.pool.mover(Duty.LEDGER_COPY, LEDGER_MOVES);
         return state.topology().ledgers().stream()
                 .filter(shard -> mover.waitsForRoom(shard.placement(), planner.cargo(shard)))
                 .toList();
@@ -123,11 +127,13 @@ public final class Planner {
 
     private Optional<ControllerState> plan(List<String> controllerMembers) {
         Topology old = state.topology();
-        List<LedgerShard> ledgers = new SharedFileCopies(state, nodeReports)
-                .withoutHastyMoves(ledgers()).stream()
-                        .map(this::awayFromWrittenOffCopies)
-                        .toList();
-        List<Placement> counters = new CounterPlanner(state, nodeReports, pool).next();
+        Topology evened = old.withLedgers(new SharedFileCopies(state, nodeReports).withoutHastyMoves(ledgers()))
+                .withCounters(new CounterPlanner(state, nodeReports, pool).next());
+        ShiftPlanner.Plan shifted =
+                new ShiftPlanner(state, evened, nodeReports, pool, this::healthy, this::cargo).plan();
+        List<LedgerShard> ledgers =
+                shifted.ledgers().stream().map(this::awayFromWrittenOffCopies).toList();
+        List<Placement> counters = shifted.counters();
         Placement controller = controller(controllerMembers);
         Policy policy = state.policy();
         Set<String> holders = new HashSet<>(old.withLedgers(ledgers)
@@ -142,7 +148,9 @@ public final class Planner {
                 .filter(node ->
                         holders.contains(node.id()) || !policy.draining().contains(node.id()))
                 .toList();
-        Policy remaining = policy.withNextLedgerId(nextLedgerId).withoutDrained(holders);
+        Policy remaining = policy.withNextLedgerId(nextLedgerId)
+                .withShifts(shifted.shifts())
+                .withoutDrained(holders);
         Roster arranged = CellPlanner.arrange(old.roster().withNodes(nodes, controller), ledgers, policy.settings())
                 .withRemoved(remaining.removed());
         Roster roster = arranged.equals(old.roster()) ? old.roster() : arranged.withVersion(arranged.version() + 1);
@@ -180,7 +188,7 @@ public final class Planner {
     }
 
     private List<LedgerShard> ledgers() {
-        Mover mover = pool.mover(LEDGER_MOVES);
+        Mover mover = pool.mover(Duty.LEDGER_COPY, LEDGER_MOVES);
         List<LedgerShard> shards = new ArrayList<>();
         for (LedgerShard shard : state.topology().ledgers()) {
             shards.addAll(settle(shard, mover));
@@ -344,17 +352,20 @@ public final class Planner {
     }
 
     private boolean isDueToSplit(LedgerShard shard) {
-        return (isTooWide(shard) || isTooLarge(shard))
-                && (mayWaitToSplit(shard)
-                        ? splits.allowsUnhurried(shard)
-                        : splits.allowsPrompt(shard, isSlowToOpen(shard)));
+        if (!isTooWide(shard) && !isTooLarge(shard)) {
+            return false;
+        }
+        if (!mayWaitToSplit(shard)) {
+            return splits.allowsPrompt();
+        }
+        return exceedsLargestLeadTimes(OVERSIZE, shard)
+                ? splits.allowsIfNodesAreFree(shard)
+                : splits.allowsUnhurried(shard);
     }
 
     /** New nodes wait for the splits of wide shards. But a cluster's first split for size also makes all other shards count as wide. */
     private boolean mayWaitToSplit(LedgerShard shard) {
-        return evenSharesOf(shard) <= WIDEST_FIRST_SHARE
-                && exceedsLargestLeadTimes(NEARLY_TOO_LARGE, shard)
-                && !exceedsLargestLeadTimes(OVERSIZE, shard);
+        return evenSharesOf(shard) <= WIDEST_FIRST_SHARE && exceedsLargestLeadTimes(NEARLY_TOO_LARGE, shard);
     }
 
     private boolean isTooWide(LedgerShard shard) {
@@ -366,9 +377,8 @@ public final class Planner {
         return evenSharesOf(shard) / 2 > NARROWEST_SHARE - Loads.TOLERANCE && exceedsLargestLeadTimes(1, shard);
     }
 
-    /** True of every half of a shard that was too large. */
     private boolean isSlowToOpen(LedgerShard shard) {
-        return exceedsLargestLeadTimes(0.25, shard);
+        return exceedsLargestLeadTimes(SLOW_TO_OPEN, shard);
     }
 
     private boolean exceedsLargestLeadTimes(double factor, LedgerShard shard) {
