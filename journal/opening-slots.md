@@ -69,8 +69,8 @@ So it refused events until the counters had recounted. No release had that code.
 |---|---|
 | [`Unsafe` in place of memory segments](../experiments/opening-slots) | 3.1 and 2.7 s for the first 254 MB: no better than waiting for the compiler, and no faster once compiled |
 | Replaying a whole tail in one batch | 3.1 and 2.8 s, and within the noise once compiled |
-| Waiting for the compiler in the log's replay too | 15 to 18 ms a MB against 20, which is within the noise, and it would pause every follower |
-| One opening thread, not four | The same processor time, and up to twice the wall time |
+| Waiting for the compiler in the log's replay too | 13 to 18 ms a MB against 20, which is within the noise, and it would pause every follower |
+| One opening thread, not four | The same processor time, and half as much wall time again |
 | Judging a few listeners straight from the files | Not built. A section of a run is not sorted, so every round would read all tails. |
 | Opening first the slots that the waiting events need | Not built. A batch of 100 events needs nearly all slots. And a seal passes events that wait for slots, so one listener's event would decide in which minute others count. |
 | Keeping a cold winner from opening slots | Not built. It hands over within about a second, and its queued openings end with its allowance. |
