@@ -6,6 +6,6 @@
 checks of files and the compilers all began at the same time.
 
 **Fix.** A node keeps the tails and logs of what it should lead within what its processors replay in about three seconds. After a start, all work that no verdict needs waits for those shards.
-[opening-slots.md](../opening-slots.md) has the profiles, the gains and the cost.
+[opening-slots.md](../opening-slots.md) has the profiles, the gains and the cost. [start.md](../start.md) has the part until the shards have leaders.
 
-**Tests.** `StartBudgetTest`, `DayLayoutTest`, `LoadOrderTest`, `StarvedUpkeepTest`, `StateFilesTest`, `ProposerTest`.
+**Tests.** `StartBudgetTest`, `DayLayoutTest`, `LoadOrderTest`, `StarvedUpkeepTest`, `StateFilesTest`, `ProposerTest`, `FirstElectionTest`, `HeadStartTest`, `RecoveryTest`, `PlannerTest`.
