@@ -199,7 +199,11 @@ class ProposerTest {
     void aLightPartIsNotRefusedBehindEntriesThatTakeSeconds() {
         var clock = new ManualClock();
         var slow = new Proposer(
-                clock, replica, entry -> replica.propose(entry.encode()).thenApply(Entry::decodeAnswer), () -> false, () -> {});
+                clock,
+                replica,
+                entry -> replica.propose(entry.encode()).thenApply(Entry::decodeAnswer),
+                () -> false,
+                () -> {});
         while (!slow.submit(batch(5_000, user -> user)).isDone()) {
             lead(slow, T0);
         }
