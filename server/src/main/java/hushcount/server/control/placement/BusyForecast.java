@@ -96,7 +96,7 @@ final class BusyForecast {
     /** Roughly the processor time that so much work takes, where an even weight of followed copies takes 1. */
     double costOf(Duty duty, double weight) {
         double evenCost = switch (duty) {
-            case LEAD -> 1.25;
+            case LEAD -> 2;
             case LEDGER_COPY -> 1;
             case COUNTER_COPY -> 0.25;
         };

@@ -31,16 +31,22 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A node takes work only if it will then still be clearly idler than the giver is now, and
  * both are measured anew before they give or take more. For example, a node at 90% gives its lead to a follower at 50%, which
- * expects 60% with it. Nodes that are all equally busy shift nothing, however busy they are.
+ * expects 65% with it. Nodes that are all equally busy shift nothing, however busy they are.
  */
 final class ShiftPlanner {
     private static final Logger LOG = LoggerFactory.getLogger(ShiftPlanner.class);
 
-    /** Early enough that shards are moved before a peak, while there is time for it. */
-    private static final double LEAST_PERCENT = 50;
+    /** Below this a node holds nobody up, and its figure says more of its compiler than of its machine. */
+    private static final double LEAST_PERCENT = 70;
 
-    /** A node gives work away only while it is so many times as busy as the mean, and as the taker would be. */
-    private static final double LEAST_RATIO = 1.1;
+    /** A node gives work away only while it is so many times as busy as the mean. Equal machines differ by less. */
+    private static final double LEAST_OVER_MEAN = 1.2;
+
+    /** The same for what the taker would be. */
+    private static final double LEAST_OVER_TAKER = 1.1;
+
+    /** While a leader sends a copy's files, that costs it about as much as following so many shards. */
+    private static final double SENDING_COST = 2;
 
     /**
      * A node that turns from giving to taking counts the work as so many times dearer, then 5 times, and then 38. So a ring ends even if
@@ -48,7 +54,7 @@ final class ShiftPlanner {
      */
     private static final double DOUBT = 1.5;
 
-    private static final Throttle ONE_AT_A_TIME = new Throttle(1, 2, 1);
+    private static final Throttle ONE_AT_A_TIME = new Throttle(1, 1, 1);
 
     record Plan(List<LedgerShard> ledgers, List<Placement> counters, List<Shift> shifts) {}
 
@@ -101,6 +107,7 @@ final class ShiftPlanner {
     }
 
     Plan plan() {
+        forgetOutgrownLeads();
         // Only a node that takes work changes while it waits in the queue, and it has its turn in a later round.
         Map<String, Double> turns = new HashMap<>();
         Queue<String> givers = new PriorityQueue<>(Comparator.comparingDouble(node -> -turns.getOrDefault(node, 0.0)));
@@ -118,8 +125,22 @@ final class ShiftPlanner {
         return new Plan(List.copyOf(ledgers), List.copyOf(counters), List.copyOf(shifts.values()));
     }
 
+    /**
+     * Shards grow all day. A node that leads more than is planned lacks the room to stand in for others, and a restart waits for it. So
+     * its shards' nodes lose their records, and evening out takes the leads back.
+     */
+    private void forgetOutgrownLeads() {
+        ledgers.stream()
+                .map(shard -> shard.placement().target())
+                .filter(members -> shiftOf(members.getFirst(), Duty.LEAD).given() < -Loads.TOLERANCE
+                        && leads.leadsMoreThanPlanned(members.getFirst()))
+                .flatMap(List::stream)
+                .toList()
+                .forEach(node -> shifts.remove(new Account(node, Duty.LEAD)));
+    }
+
     private boolean isTooBusy(String node) {
-        return busy.leastWith(node, 0) > Math.max(LEAST_PERCENT, LEAST_RATIO * busy.mean());
+        return busy.leastWith(node, 0) > Math.max(LEAST_PERCENT, LEAST_OVER_MEAN * busy.mean());
     }
 
     /** A lead goes first: that copies no file, and no batch waits for a slow follower. So copies wait until its heirs are measured. */
@@ -173,7 +194,10 @@ final class ShiftPlanner {
     }
 
     private boolean pays(Offer offer) {
-        return LEAST_RATIO * takersPercent(offer) < busy.leastWith(offer.from, 0);
+        double givers = busy.leastWith(offer.from, 0);
+        boolean burdensSender = offer.duty == Duty.LEDGER_COPY
+                && busy.mostWith(membersAt(offer.at).getFirst(), SENDING_COST) >= givers;
+        return LEAST_OVER_TAKER * takersPercent(offer) < givers && !burdensSender;
     }
 
     private double takersPercent(Offer offer) {

@@ -17,13 +17,13 @@ import java.util.stream.Collectors;
 /** How busy each node is with the work that it has now. Times are milliseconds on any steady clock. */
 final class BusyNodes {
     /** A node that has started or come back is busy with compiling and catching up. */
-    private static final long WARMING_UP_MILLIS = Duration.ofSeconds(90).toMillis();
+    private static final long WARMING_UP_MILLIS = Duration.ofSeconds(120).toMillis();
 
     /** The busiest nodes miss a report now and then, and have little to catch up with after that. */
     private static final long ABSENCE_MILLIS = Duration.ofSeconds(10).toMillis();
 
-    /** Nodes measure and report at different moments, so each is known by the range of its figures in this time. */
-    private static final long RANGE_MILLIS = Duration.ofSeconds(12).toMillis();
+    /** A node is known by the range of its figures in this time. They then cover a whole minute, so that no checkpoint or compiler's burst decides. */
+    private static final long RANGE_MILLIS = Duration.ofSeconds(30).toMillis();
 
     private record Work(Set<Integer> leads, Set<Integer> ledgers, Set<Integer> counters) {
         static Work of(NodeReport report) {

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.server.store.MemoryShares;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.admin.NodeReport.Load;
 import hushcount.server.control.PaperCluster;
@@ -32,12 +33,14 @@ class ShiftPlannerTest {
         assertThat(machines.medianIdleShare()).isGreaterThan(0.4);
 
         machines.run(300);
+System.out.println("X " + machines.medianIdleShare() + " " + machines.rate() / firstRate + " " + machines.changes);
         assertThat(machines.medianIdleShare()).isLessThan(0.25);
         assertThat(machines.rate()).isGreaterThan(1.5 * firstRate);
         int changes = machines.changes;
         assertThat(changes).isLessThan(200);
 
         machines.run(240);
+System.out.println("X2 " + machines.medianIdleShare() + " " + machines.rate() / firstRate + " " + machines.changes);
         assertThat(machines.changes - changes).isLessThan(changes / 5);
         Roster roster = machines.cluster.state.topology().roster();
         Cells cells = Cells.of(roster);
@@ -80,6 +83,7 @@ class ShiftPlannerTest {
         int changes = machines.changes;
         machines.run(1200);
 
+System.out.println("XH " + heat + " " + machines.rate() / firstRate + " " + machines.changes);
         assertThat(machines.changes).isEqualTo(changes).isLessThan(20);
         assertThat(machines.rate()).isGreaterThan(1.15 * firstRate);
     }
@@ -164,7 +168,7 @@ class ShiftPlannerTest {
     void aControllerThatSeldomPlansShiftsWorkToo() {
         PaperCluster cluster = new PaperCluster(3, 3);
         cluster.loads.putAll(Map.of("n1", new Load(90, Map.of()), "n2", new Load(40, Map.of()), "n3", new Load(40, Map.of())));
-        for (int second = 1; second <= 120; second++) {
+        for (int second = 1; second <= 150; second++) {
             cluster.report((_, _) -> List.of());
             if (second % 15 == 0) {
                 cluster.planOnLastReports();
@@ -172,6 +176,50 @@ class ShiftPlannerTest {
         }
 
         assertThat(leaders(cluster)).doesNotContain("n1");
+    }
+
+    @Test
+    void leadsGoBackOnceTheirShardsHaveGrownToWhatIsPlanned() {
+        UnevenMachines machines = even(9, USUAL);
+        machines.speeds.put("n1", 0.5);
+        machines.run(300);
+        assertThat(leaders(machines.cluster)).doesNotContain("n1");
+
+        long planned = new MemoryShares(PaperCluster.MEMORY_BYTES).plannedForListeners();
+        machines.cluster.leadBytes = shard -> (long) (0.9 * planned * 9 * shard.share());
+        machines.run(900);
+        assertThat(leaders(machines.cluster).stream().collect(groupingBy(node -> node, counting())))
+                .hasSize(9)
+                .allSatisfy((_, leads) -> assertThat(leads).isEqualTo(leaders(machines.cluster).size() / 9));
+    }
+
+    @Test
+    void noCopyMovesWhoseLeaderIsTooBusyToSendIt() {
+        PaperCluster cluster = new PaperCluster(6, 3);
+        cluster.settle();
+        List<LedgerShard> before = cluster.state.topology().ledgers();
+        List<String> busyThree = before.getFirst().placement().target();
+        for (int node = 1; node <= 6; node++) {
+            cluster.loads.put("n" + node, new Load(busyThree.contains("n" + node) ? 90 : 30, Map.of()));
+        }
+        for (int second = 0; second < 200; second++) {
+            cluster.plan();
+        }
+
+        assertThat(cluster.state.topology().ledgers()).isEqualTo(before);
+    }
+
+    @Test
+    void aBurstOfHalfAMinuteShiftsNothing() {
+        UnevenMachines machines = even(9, USUAL);
+        machines.offered = 0.8;
+        machines.run(180);
+        machines.speeds.put("n1", 0.6);
+        machines.run(30);
+        machines.speeds.clear();
+        machines.run(120);
+
+        assertThat(machines.changes).isZero();
     }
 
     /** As when they share one machine. */
@@ -230,7 +278,7 @@ class ShiftPlannerTest {
                 nodes,
                 new Costs(
                         random.nextDouble(0.1, 0.3),
-                        random.nextDouble(0.06, 0.24),
+                        random.nextDouble(0.1, 0.36),
                         random.nextDouble(0.05, 0.15),
                         random.nextDouble(0.012, 0.05)));
         machines.noise = 0.03;
