@@ -50,7 +50,7 @@ With the shard's events in the report, its leader gives up its other work in 14 
 
 ## Real processes
 
-RESULTS
+Not yet timed.
 
 ## Wrong guesses, and what the runs found
 

@@ -22,7 +22,7 @@ import java.util.Set;
  */
 final class BusyForecast {
     /** The cost of a node that holds nothing. */
-    private static final double IDLE_COST = 1;
+    private static final double IDLE_COST = 2.5;
 
     /** A node's percent for each unit of cost, by its lowest and highest figure. */
     private record Slowness(double least, double most) {
@@ -32,7 +32,7 @@ final class BusyForecast {
 
         /** A node that is never idle puts work off, and would use more time than it has. */
         private static double wanted(int percent) {
-            return percent >= 98 ? 105 : percent;
+            return percent >= 98 ? 110 : percent;
         }
     }
 
@@ -96,7 +96,7 @@ final class BusyForecast {
     /** Roughly the processor time that so much work takes, where an even weight of followed copies takes 1. */
     double costOf(Duty duty, double weight) {
         double evenCost = switch (duty) {
-            case LEAD -> 2;
+            case LEAD -> 2.5;
             case LEDGER_COPY -> 1;
             case COUNTER_COPY -> 0.25;
         };

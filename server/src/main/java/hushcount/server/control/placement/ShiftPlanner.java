@@ -42,17 +42,17 @@ final class ShiftPlanner {
     /** A node gives work away only while it is so many times as busy as the mean. Equal machines differ by less. */
     private static final double LEAST_OVER_MEAN = 1.2;
 
-    /** The same for what the taker would be. */
-    private static final double LEAST_OVER_TAKER = 1.1;
+    /** The same for what the taker would be, and the leader that sends it a copy. */
+    private static final double LEAST_OVER_TAKER = 1.15;
 
     /** While a leader sends a copy's files, that costs it about as much as following so many shards. */
     private static final double SENDING_COST = 2;
 
     /**
-     * A node that turns from giving to taking counts the work as so many times dearer, then 5 times, and then 38. So a ring ends even if
-     * the costs are far off.
+     * A node may turn from giving to taking once. With each further turn it counts the work as so many times dearer, so a ring ends
+     * even if the costs are far off.
      */
-    private static final double DOUBT = 1.5;
+    private static final double DOUBT = 3;
 
     private static final Throttle ONE_AT_A_TIME = new Throttle(1, 1, 1);
 
@@ -113,11 +113,11 @@ final class ShiftPlanner {
         Queue<String> givers = new PriorityQueue<>(Comparator.comparingDouble(node -> -turns.getOrDefault(node, 0.0)));
         if (!nodeReports.isAnyUnderMaintenance() && !MassRestart.isUnderWay(topology, nodeReports)) {
             busy.nodes().forEach(node -> turns.put(node, busy.leastWith(node, 0)));
-            busy.nodes().stream().filter(this::isTooBusy).forEach(givers::add);
+            busy.nodes().stream().filter(this::mayGive).forEach(givers::add);
         }
         while (!givers.isEmpty()) {
             String giver = givers.remove();
-            if (isTooBusy(giver) && bestOffer(giver).filter(this::shift).isPresent()) {
+            if (mayGive(giver) && bestOffer(giver).filter(this::shift).isPresent()) {
                 turns.put(giver, busy.leastWith(giver, 0));
                 givers.add(giver);
             }
@@ -137,6 +137,15 @@ final class ShiftPlanner {
                 .flatMap(List::stream)
                 .toList()
                 .forEach(node -> shifts.remove(new Account(node, Duty.LEAD)));
+    }
+
+    private boolean mayGive(String node) {
+        return isTooBusy(node) || Stream.of(Duty.values()).anyMatch(duty -> mayReturn(node, duty));
+    }
+
+    /** Slowness often passes, so a node that took work gives it back as soon as the other would manage. An idle cluster shows no speeds. */
+    private boolean mayReturn(String node, Duty duty) {
+        return shiftOf(node, duty).given() < -Loads.TOLERANCE && busy.mean() >= LEAST_PERCENT / 2;
     }
 
     private boolean isTooBusy(String node) {
@@ -170,11 +179,22 @@ final class ShiftPlanner {
 
     private Stream<Offer> ledgerOffers(String giver) {
         return IntStream.range(0, ledgers.size())
-                .filter(at -> membersAt(at).indexOf(giver) > 0)
+                .filter(at -> membersAt(at).indexOf(giver) > 0 && !isWayBack(at, giver))
                 .boxed()
                 .flatMap(at -> neighbours(giver)
                         .map(to ->
                                 new Offer(Duty.LEDGER_COPY, at, ledgers.get(at).share(), giver, to)));
+    }
+
+    /** A lead can only return to a node with a copy. So one that gave a lead keeps a copy of some shard that its taker leads. */
+    private boolean isWayBack(int at, String giver) {
+        String leader = membersAt(at).getFirst();
+        return shiftOf(giver, Duty.LEAD).given() > Loads.TOLERANCE
+                && shiftOf(leader, Duty.LEAD).given() < -Loads.TOLERANCE
+                && IntStream.range(0, ledgers.size())
+                        .filter(other -> other != at)
+                        .mapToObj(this::membersAt)
+                        .noneMatch(members -> members.getFirst().equals(leader) && members.contains(giver));
     }
 
     private Stream<Offer> counterOffers(String giver) {
@@ -195,14 +215,18 @@ final class ShiftPlanner {
 
     private boolean pays(Offer offer) {
         double givers = busy.leastWith(offer.from, 0);
-        boolean burdensSender = offer.duty == Duty.LEDGER_COPY
-                && busy.mostWith(membersAt(offer.at).getFirst(), SENDING_COST) >= givers;
-        return LEAST_OVER_TAKER * takersPercent(offer) < givers && !burdensSender;
+        double takers = takersPercent(offer);
+        double senders = offer.duty == Duty.LEDGER_COPY ? busy.mostWith(membersAt(offer.at).getFirst(), SENDING_COST) : 0;
+        boolean relieves = isTooBusy(offer.from) && LEAST_OVER_TAKER * takers < givers;
+        boolean returns = mayReturn(offer.from, offer.duty)
+                && shiftOf(offer.to, offer.duty).given() > Loads.TOLERANCE
+                && takers < Math.min(givers, LEAST_OVER_MEAN * busy.mean());
+        return (relieves || returns) && (senders < LEAST_PERCENT || LEAST_OVER_TAKER * senders < givers);
     }
 
     private double takersPercent(Offer offer) {
         int turns = shiftOf(offer.to, offer.duty).taking(0, minute).turns();
-        return busy.mostWith(offer.to, cost(offer) * Math.pow(DOUBT, turns * turns));
+        return busy.mostWith(offer.to, cost(offer) * Math.pow(DOUBT, Math.max(0, turns - 1)));
     }
 
     private double cost(Offer offer) {

@@ -22,7 +22,7 @@ final class BusyNodes {
     /** The busiest nodes miss a report now and then, and have little to catch up with after that. */
     private static final long ABSENCE_MILLIS = Duration.ofSeconds(10).toMillis();
 
-    /** A node is known by the range of its figures in this time. They then cover a whole minute, so that no checkpoint or compiler's burst decides. */
+    /** A node is known by the range of its figures in this time. They then cover a whole minute, so that no short burst decides. */
     private static final long RANGE_MILLIS = Duration.ofSeconds(30).toMillis();
 
     private record Work(Set<Integer> leads, Set<Integer> ledgers, Set<Integer> counters) {
