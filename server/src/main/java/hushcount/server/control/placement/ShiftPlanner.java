@@ -216,7 +216,9 @@ final class ShiftPlanner {
     private boolean pays(Offer offer) {
         double givers = busy.leastWith(offer.from, 0);
         double takers = takersPercent(offer);
-        double senders = offer.duty == Duty.LEDGER_COPY ? busy.mostWith(membersAt(offer.at).getFirst(), SENDING_COST) : 0;
+        double senders = offer.duty == Duty.LEDGER_COPY
+                ? busy.mostWith(membersAt(offer.at).getFirst(), SENDING_COST)
+                : 0;
         boolean relieves = isTooBusy(offer.from) && LEAST_OVER_TAKER * takers < givers;
         boolean returns = mayReturn(offer.from, offer.duty)
                 && shiftOf(offer.to, offer.duty).given() > Loads.TOLERANCE

@@ -1,6 +1,5 @@
 package hushcount.server.control.reports;
 
-import java.util.List;
 import hushcount.server.admin.NodeReport;
 import hushcount.server.admin.NodeReport.CounterCopy;
 import hushcount.server.admin.NodeReport.LedgerCopy;
@@ -9,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.IntSummaryStatistics;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -17,7 +17,7 @@ import java.util.stream.Collectors;
 /** How busy each node is with the work that it has now. Times are milliseconds on any steady clock. */
 final class BusyNodes {
     /** A node that has started or come back is busy with compiling and catching up. */
-    private static final long WARMING_UP_MILLIS = Duration.ofSeconds(120).toMillis();
+    private static final long WARMING_UP_MILLIS = Duration.ofMinutes(2).toMillis();
 
     /** The busiest nodes miss a report now and then, and have little to catch up with after that. */
     private static final long ABSENCE_MILLIS = Duration.ofSeconds(10).toMillis();

@@ -4,11 +4,11 @@ import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import hushcount.server.store.MemoryShares;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.admin.NodeReport.Load;
 import hushcount.server.control.PaperCluster;
 import hushcount.server.control.placement.UnevenMachines.Costs;
+import hushcount.server.store.MemoryShares;
 import hushcount.server.view.Cells;
 import hushcount.server.view.LedgerShard;
 import hushcount.server.view.Placement;
@@ -165,7 +165,8 @@ class ShiftPlannerTest {
     @Test
     void aControllerThatSeldomPlansShiftsWorkToo() {
         PaperCluster cluster = new PaperCluster(3, 3);
-        cluster.loads.putAll(Map.of("n1", new Load(90, Map.of()), "n2", new Load(40, Map.of()), "n3", new Load(40, Map.of())));
+        cluster.loads.putAll(
+                Map.of("n1", new Load(90, Map.of()), "n2", new Load(40, Map.of()), "n3", new Load(40, Map.of())));
         for (int second = 1; second <= 150; second++) {
             cluster.report((_, _) -> List.of());
             if (second % 15 == 0) {
@@ -188,7 +189,8 @@ class ShiftPlannerTest {
         machines.run(900);
         assertThat(leaders(machines.cluster).stream().collect(groupingBy(node -> node, counting())))
                 .hasSize(9)
-                .allSatisfy((_, leads) -> assertThat(leads).isEqualTo(leaders(machines.cluster).size() / 9));
+                .allSatisfy((_, leads) ->
+                        assertThat(leads).isEqualTo(leaders(machines.cluster).size() / 9));
     }
 
     @Test
