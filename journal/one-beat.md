@@ -1,6 +1,7 @@
 # One beat for a shard's entries, and a node's fixed cost
 
 **On three one-core nodes the typical verdict fell from 0.21 to 0.12 s, with no more messages. The aim of 0.1 s is missed, and a node's processor time did not fall measurably.**
+**On real machines, whose clocks differ, the leader's rule made verdicts slower, and [was replaced](#on-real-clocks).** The timings here are of the first rule.
 This entry follows [transport.md](transport.md), and covers the leader, Raft and a node's timers.
 
 ## The problem
@@ -68,6 +69,12 @@ One early run took only 17,000 of 150,000 events a second for its first minute, 
 
 Leaving out the wake-up after an answer had a cost that a later reading found: the leader no longer noticed that it was idle between one caller's slow answers, and could have handed a small shard over. `OverloadTest` covers that.
 
+## On real clocks
+
+All processes of one machine share a clock, which hid the design's weakness. On 48 real servers in cells the median rose from 0.44 to 0.75 s at any rate, while the idle share rose from 57 to 67% at 17,000 events a second.
+Their clocks differed by up to 66 ms, and a leader waited only 25 ms past its beat. Late senders were meant to use saved-up entries, but they came in every round and used them all. They then waited a whole beat, and a producer waits for the slowest of all shards.
+So doors and leaders now gather from the first arrival on, and only clients go by the wall clock. The first rule is in the commits e4327c97 and 45191e89.
+
 ## Tried or weighed, and not kept
 
 | Option | Result |
@@ -75,6 +82,7 @@ Leaving out the wake-up after an answer had a cost that a later reading found: t
 | The log's and the appender's threads at a release's priority | Changed back and forth in one run at 116,000 a second, the way to the answer took 28 to 39 ms with either. |
 | The quick compiler after 30 calls in place of 200 | Side by side, once: the interpreter fell from 6 to 2% of the samples, and the other threads' time by a tenth. But the first verdicts came about 5 s later. |
 | Looking for code that is compiled again and again | There is none. Of 32 s of optimizing in a node's first 195 s, 25 fell in the first minute. Later the largest method took 0.7 s. |
+| Blaming the collector for a zone's slow return | The slowest real server's heap grew, and collecting took 10 to 14% of its core. But that began 5 s after the stall. By then the core was saturated, and the connections, the relay and the reading of old rows for returning counters, which all outrank verdicts, took 17% beside the judge's 4%. Pacing those rows was not built. |
 | A beat of 80 ms | Not built. By arithmetic the median would be about 80 ms, for twice the entries, syncs and packets. |
 | Appending past Ratis's retry cache and pending requests | Not built. It is 2.5% of the samples at 17,000, and would repeat Ratis's checks of the lead. |
 | One sync in place of two, or sending to the second follower only now and then | Not built. The first could not tell a damaged last entry from a torn one, and the second leaves an entry on two disks for longer. |
