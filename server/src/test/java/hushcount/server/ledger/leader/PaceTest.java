@@ -44,7 +44,7 @@ class PaceTest {
             send(0, 200);
         }
         for (int round = 1; round < 100; round++) {
-            long late = send(round * 320 * MILLI, 188) + 10 * MILLI;
+            long late = send(320 * MILLI * round, 188) + 10 * MILLI;
             long waited = send(late, 12) - late;
             assertThat(waited).isLessThanOrEqualTo(round < 3 ? GAP_NANOS : GATHERING_NANOS);
         }
