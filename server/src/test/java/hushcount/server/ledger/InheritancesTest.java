@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.env.Clock;
 import hushcount.server.ledger.Inheritances.Inheritance;
+import hushcount.server.ledger.files.OpenRuns;
 import hushcount.server.ledger.protocol.SplitSlots;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
@@ -18,7 +19,7 @@ class InheritancesTest implements Clock {
 
     @BeforeEach
     void split() {
-        inheritances.leave(CHILD, new Inheritance(SEED, CompletableFuture.completedFuture(new SplitSlots()), 0));
+        inheritances.leave(CHILD, new Inheritance(SEED, OpenRuns.NONE, CompletableFuture.completedFuture(new SplitSlots()), 0));
     }
 
     @Test
