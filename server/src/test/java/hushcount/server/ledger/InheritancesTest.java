@@ -19,7 +19,8 @@ class InheritancesTest implements Clock {
 
     @BeforeEach
     void split() {
-        inheritances.leave(CHILD, new Inheritance(SEED, OpenRuns.NONE, CompletableFuture.completedFuture(new SplitSlots()), 0));
+        inheritances.leave(
+                CHILD, new Inheritance(SEED, OpenRuns.NONE, CompletableFuture.completedFuture(new SplitSlots()), 0));
     }
 
     @Test

@@ -113,14 +113,17 @@ class ShardFilesTest {
             try (Reading reading = parent.reading()) {
                 reading.open(DAY, HashRange.ALL).close();
             }
-            try (ShardFiles child =
-                            ShardFiles.restore(Environment.SYSTEM, root.resolve("child"), seed, limits, parent.openRuns());
+            try (ShardFiles child = ShardFiles.restore(
+                            Environment.SYSTEM, root.resolve("child"), seed, limits, parent.openRuns());
                     Reading reading = child.reading()) {
                 assertThat(child.traffic().reads()).isZero();
 
                 Effects first = HISTORY.between(0, 1);
                 var query = new IdQueries();
-                query.add(first.listenerHash(first.offset()), first.listenerTag(first.offset()), first.id(first.offset()));
+                query.add(
+                        first.listenerHash(first.offset()),
+                        first.listenerTag(first.offset()),
+                        first.id(first.offset()));
                 reading.findIds(DAY, query);
                 assertThat(query.mark(0)).isNotEqualTo(Effects.NO_MARK);
                 assertThat(child.traffic().readBytes()).isLessThan(child.diskBytes() / 3);
