@@ -58,6 +58,19 @@ The short tails are a wish and no limit: their checkpoints have the lowest prior
 
 Those are upper bounds, since the first node began with short tails and so had next to no checkpoints of its leads to make. A node that leads under about 170 MB for each processor pays nothing for tails.
 
+## The whole
+
+These include [the other work on the start](start.md). The builds took turns on the same folders, under 70,000 events a second.
+
+| Seconds until the first verdicts | 6.0.0 | Now |
+|---|---|---|
+| Light listeners, 0.76 GB led and growing. 6.0.0 had the benefit of the short tails. | 33.8, 51.3, 41.6 | 19.9, 20.6, 29.8 |
+| `tidewell` listeners, 0.15 GB led, with 6.0.0's tails | 22.9, 22.7 | 14.3, 12.4 |
+| Nine real servers, once each: 1.6 GB led, and then 0.7 to 2.1 | 181 | 51 |
+
+In the last run, a split that had been ordered before the kill kept a child without a leader until second 44. The three slowest nodes had opened their slots after 33 to 38 s.
+That build did not yet let light parts pass, or hold other work back for the first verdicts.
+
 ## A bug on the way
 
 Some starts gave no verdict long after every slot was open. The leader took the rows that its load had brought back for new ones, which used up the allowance for counters that are away.
@@ -83,7 +96,13 @@ So it refused events until the counters had recounted. No release had that code.
 
 ## What stands in the way
 
-- Images now open at about 1 GB/s, and most of that is the kernel clearing pages.
-- The rest does not depend on the state: about 11 s until the first view here, and 6 processor-seconds of compiling.
+The target of 20 s on the nine servers is missed. On their three slowest nodes:
+
+- Opening began only at second 14 to 19, after the controller's election, the shards' elections and the logs' replay. The nodes were over half idle from second 5 to 10.
+- It took 6 to 8 processor-seconds for 1.4 to 2.1 GB, of which 53 to 61% was in the kernel. On one machine that part is mostly the clearing of fresh pages.
+- It got only 35 to 50% of the core. The compilers took about 18%, calls and their tunnel 13%, and judging up to 10%.
+
+Besides:
+
 - A node that has just become a shard's preferred leader has long tails until its checkpoints have gone round, and so has one that has just been upgraded.
-- Heavy listeners were not timed. The same budget applies to them, and it changes nothing once their tails are at 0.12, as on a full node.
+- Heavy listeners were timed only below the budget. It applies to them too, and changes nothing once their tails are at 0.12, as on a full node.
