@@ -15,6 +15,7 @@ import hushcount.server.ledger.state.Entry;
 import hushcount.server.ledger.state.Standing;
 import hushcount.server.raft.NotLeaderException;
 import hushcount.server.raft.Replica;
+import hushcount.server.view.ManualClock;
 import hushcount.wire.EventBatch;
 import hushcount.wire.HashRange;
 import hushcount.wire.Ingest;
@@ -101,6 +102,20 @@ class ProposerTest {
     }
 
     @Test
+    void theOpeningIsNotOverForThePartsThatWaitedUntilTheyAreJudged() {
+        isOpeningSlots = true;
+        var _ = proposer.submit(batch(1, user -> user));
+        lead(T0);
+        isOpeningSlots = false;
+        assertThat(proposer.owesHeldUpVerdicts()).isTrue();
+
+        answers.getFirst().complete(Entry.encodeAnswer(List.of(new Verdicts(1))));
+        var _ = proposer.submit(batch(1, user -> user));
+        lead(T0);
+        assertThat(proposer.owesHeldUpVerdicts()).isFalse();
+    }
+
+    @Test
     void partsThatWaitForSlotsAreSentOnAsSoonAsTheLeadIsLost() {
         isOpeningSlots = true;
         var outcome = proposer.submit(batch(1, user -> user));
@@ -180,7 +195,29 @@ class ProposerTest {
         assertThat(backlog.take(1)).map(part -> part.batch.count()).containsExactly(5_000, 10);
     }
 
+    @Test
+    void aLightPartIsNotRefusedBehindEntriesThatTakeSeconds() {
+        var clock = new ManualClock();
+        var slow = new Proposer(
+                clock, replica, entry -> replica.propose(entry.encode()).thenApply(Entry::decodeAnswer), () -> false, () -> {});
+        while (!slow.submit(batch(5_000, user -> user)).isDone()) {
+            lead(slow, T0);
+        }
+        var light = slow.submit(batch(10, user -> user));
+
+        for (int second = 0; second < 5; second++) {
+            clock.advanceMillis(1000);
+            lead(slow, T0);
+        }
+        assertThat(light).isNotDone();
+        assertThat(entries.getLast().batches()).map(EventBatch::count).containsExactly(10);
+    }
+
     private void lead(long timeMillis) {
+        lead(proposer, timeMillis);
+    }
+
+    private static void lead(Proposer proposer, long timeMillis) {
         proposer.lead(STANDING, new Proposer.Orders(timeMillis, false, () -> completedFuture(false), 0, RULES, 0));
     }
 
