@@ -1,12 +1,12 @@
 package hushcount.server.control.reports;
 
+import java.util.List;
 import hushcount.server.admin.NodeReport;
 import hushcount.server.admin.NodeReport.CounterCopy;
 import hushcount.server.admin.NodeReport.LedgerCopy;
 import java.time.Duration;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.IntSummaryStatistics;
 import java.util.Map;
@@ -18,6 +18,9 @@ import java.util.stream.Collectors;
 final class BusyNodes {
     /** A node that has started or come back is busy with compiling and catching up. */
     private static final long WARMING_UP_MILLIS = Duration.ofSeconds(90).toMillis();
+
+    /** The busiest nodes miss a report now and then, and have little to catch up with after that. */
+    private static final long ABSENCE_MILLIS = Duration.ofSeconds(10).toMillis();
 
     /** Nodes measure and report at different moments, so each is known by the range of its figures in this time. */
     private static final long RANGE_MILLIS = Duration.ofSeconds(12).toMillis();
@@ -36,8 +39,34 @@ final class BusyNodes {
 
     private record Figure(long atMillis, int percent) {}
 
-    /** @param fromMillis the figures before then include other work */
-    private record Stint(Work work, long fromMillis, Deque<Figure> figures) {}
+    /** A node's time with the same work. */
+    private static final class Stint {
+        final Work work;
+        /** The figures before then include other work. */
+        final long fromMillis;
+
+        final List<Figure> figures = new ArrayList<>();
+        long heardMillis;
+
+        Stint(Work work, long fromMillis) {
+            this.work = work;
+            this.fromMillis = fromMillis;
+        }
+
+        void hear(int percent, long nowMillis) {
+            if (nowMillis >= fromMillis) {
+                figures.add(new Figure(nowMillis, percent));
+            }
+            // The oldest stays until the others span the range, however rare the rounds of planning are.
+            while (figures.size() > 1 && nowMillis - figures.get(1).atMillis >= RANGE_MILLIS) {
+                figures.removeFirst();
+            }
+        }
+
+        boolean isMeasured() {
+            return !figures.isEmpty() && figures.getLast().atMillis - figures.getFirst().atMillis >= RANGE_MILLIS;
+        }
+    }
 
     private final Map<String, Stint> stints = new HashMap<>();
 
@@ -46,27 +75,27 @@ final class BusyNodes {
      * @param copying the nodes that take, give up or send a ledger's copy
      */
     void watch(Collection<NodeReport> reports, Set<String> copying, long nowMillis) {
-        stints.keySet().retainAll(reports.stream().map(NodeReport::node).collect(Collectors.toSet()));
         for (NodeReport report : reports) {
             Work work = Work.of(report);
             NodeReport.Load load = report.machine().load();
             Stint stint = stints.get(report.node());
-            if (stint == null || load == null || copying.contains(report.node()) || !stint.work.equals(work)) {
-                long fromMillis = Math.max(
-                        nowMillis + NodeReport.Load.SPAN.toMillis(),
-                        stint == null ? nowMillis + WARMING_UP_MILLIS - RANGE_MILLIS : stint.fromMillis);
-                stints.put(report.node(), new Stint(work, fromMillis, new ArrayDeque<>()));
-            } else if (nowMillis >= stint.fromMillis) {
-                stint.figures.removeIf(figure -> nowMillis - figure.atMillis > RANGE_MILLIS);
-                stint.figures.add(new Figure(nowMillis, load.busyPercent()));
+            if (stint == null) {
+                stint = new Stint(work, nowMillis + WARMING_UP_MILLIS - RANGE_MILLIS);
+            } else if (load == null || copying.contains(report.node()) || !stint.work.equals(work)) {
+                stint = new Stint(work, Math.max(stint.fromMillis, nowMillis + NodeReport.Load.SPAN.toMillis()));
+            } else {
+                stint.hear(load.busyPercent(), nowMillis);
             }
+            stint.heardMillis = nowMillis;
+            stints.put(report.node(), stint);
         }
+        stints.values().removeIf(stint -> nowMillis - stint.heardMillis > ABSENCE_MILLIS);
     }
 
     /** Empty until the node has had the same work for long enough. */
-    Optional<IntSummaryStatistics> percentOf(String node, long nowMillis) {
+    Optional<IntSummaryStatistics> percentOf(String node) {
         return Optional.ofNullable(stints.get(node))
-                .filter(stint -> nowMillis - stint.fromMillis >= RANGE_MILLIS && stint.figures.size() > 1)
+                .filter(Stint::isMeasured)
                 .map(stint -> stint.figures.stream().mapToInt(Figure::percent).summaryStatistics());
     }
 }

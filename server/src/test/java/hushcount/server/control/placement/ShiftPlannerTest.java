@@ -146,6 +146,34 @@ class ShiftPlannerTest {
         assertThat(machines.changes).isZero();
     }
 
+    @Test
+    void aNodeThatIsSoBusyThatItMissesReportsIsRelievedAllTheSame() {
+        UnevenMachines machines = even(9, USUAL);
+        machines.speeds.put("n1", 0.5);
+        for (int minute = 0; minute < 3; minute++) {
+            machines.run(54);
+            machines.cluster.down.add("n1");
+            machines.run(6);
+            machines.cluster.down.clear();
+        }
+
+        assertThat(leaders(machines.cluster)).doesNotContain("n1");
+    }
+
+    @Test
+    void aControllerThatSeldomPlansShiftsWorkToo() {
+        PaperCluster cluster = new PaperCluster(3, 3);
+        cluster.loads.putAll(Map.of("n1", new Load(90, Map.of()), "n2", new Load(40, Map.of()), "n3", new Load(40, Map.of())));
+        for (int second = 1; second <= 120; second++) {
+            cluster.report((_, _) -> List.of());
+            if (second % 15 == 0) {
+                cluster.planOnLastReports();
+            }
+        }
+
+        assertThat(leaders(cluster)).doesNotContain("n1");
+    }
+
     /** As when they share one machine. */
     @Test
     void nodesThatTellOfOneChangingLoadAFewSecondsApartShiftNothing() {
