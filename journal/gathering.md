@@ -68,14 +68,17 @@ They had one core each, cells of 12, and 96 producers of `bench/run fleet`. Each
 
 ## On one machine
 
-Each cluster ran once, in turn with a6baff4c, on a busy machine, with TLS and without the cache. The two figures of a cell are two windows of that run. These runs had the first design. **The present one was not timed on three nodes.**
+Each cluster ran once, in turn with a6baff4c, on a busy machine, with TLS and without the cache. The two figures of a cell are two windows of that run.
 
 | | Ack p50, ms | Ack p99, ms | Threads of rpc, % of a core | The load's process, % of a core |
 |---|---|---|---|---|
 | Three one-core nodes, 16 clients, 180,000 events a second: before | 208, 216 | 336, 529 | 4.7, 4.1 | 26, 26 |
 | One beat | 165, 149 | 688, 258 | 2.9, 2.8 | 28, 28 |
+| Now, an hour later | 130, 126 | 263, 228 | 2.9, 2.8 | 25, 24 |
 | Twelve nodes on four cores, in two cells, 60 clients, 60,000: before | 270, 282 | 671, 708 | 3.6, 3.5 | 43, 40 |
 | One beat | 323, 328 | 532, 1,656 | 2.0, 1.9 | 24, 20 |
+
+All of a node's threads but the compilers took 32 and 34% of its core before, and 31 and 35% now, on the three.
 
 **In small cells the median rose,** since a cell of six had a round of only 36 ms, and with two doors a client was hardly rationed. With the present design, six nodes in two cells and clients' clocks spread over 70 ms, it was 330 ms.
 A client of 48 nodes now holds events for up to 0.32 s where it was 0.27, and `DispatcherTest` allows it 350 ms where it allowed 300. The leader's wait after that fell from up to 160 ms to usually 40 at most.
