@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntToLongFunction;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -65,6 +66,30 @@ class ProposerTest {
                 .extracting(
                         outcome -> ((Ingest.Judged) outcome.join()).verdicts().size())
                 .containsExactly(2, 3);
+    }
+
+    @Test
+    void thePaceHoldsNoPartPastTheEndOfItsMinute() {
+        Proposer paced = new Proposer(
+                new ManualClock(),
+                replica,
+                entry -> replica.propose(entry.encode()).thenApply(Entry::decodeAnswer),
+                () -> false,
+                () -> {});
+        IntToLongFunction leadAt = millis -> paced.lead(
+                STANDING, new Proposer.Orders(T0 + millis, false, () -> completedFuture(false), 0, RULES, 0));
+        var _ = paced.submit(batch(1, user -> user));
+        var _ = paced.submit(batch(1, user -> user + 1));
+        leadAt.applyAsLong(59_880);
+        answers.getLast().complete(Entry.encodeAnswer(List.of(new Verdicts(1), new Verdicts(1))));
+        var _ = paced.submit(batch(1, user -> user + 2));
+
+        long restNanos = leadAt.applyAsLong(59_890);
+        assertThat(entries).as("it waits for a second part").hasSize(1);
+        assertThat(restNanos).isEqualTo(10_000_000);
+
+        leadAt.applyAsLong(59_900);
+        assertThat(entries).extracting(entry -> entry.batches().size()).containsExactly(2, 1);
     }
 
     @ParameterizedTest(name = "the clocks are {0} ms behind the log, and disputed: {1}, or later: {2}")
