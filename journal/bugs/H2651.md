@@ -10,4 +10,6 @@
 
 **Cost.** For up to 5 s a new child may keep slots beyond its share of the memory. Shards grow twice as large before they split, so a cold successor has more to open.
 
+The tester's script now passes, but proves nothing: its shards of 700 MB wait for their turn under the new limit, and none split. The figures come from the same case with larger shards.
+
 **Tests.** `SplitSlotsTest`, `SplitWithoutStallTest`, `ChildsElectionTest`, `InheritancesTest`, `LeadPlannerTest.oversizeShardsSplitEveryMinuteButOnlyOneOnEachNode`.
