@@ -95,7 +95,8 @@ bug of the last round of testing: who found it, its cause, the fix and the test.
 | | [opening-slots.md](opening-slots.md) | A start from there: short tails, and leads before all else |
 | | [uneven-machines.md](uneven-machines.md) | Shifting work by measured load, and how the first rule failed |
 | | [one-beat.md](one-beat.md) | What a node's fixed cost is made of, and a beat that real clocks broke |
-| | [doors-on-the-beat.md](doors-on-the-beat.md) | Fewer messages through gateways, and a needless snapshot at a zone's return |
+| | [splits.md](splits.md) | A child that takes over its parent's slots and lead |
+| | [gathering.md](gathering.md) | Fewer messages through gateways, and a needless snapshot at a zone's return |
 | | [last-tuning.md](last-tuning.md) | Tuning that gained nothing, and runs of ten minutes |
 | | [full-pipeline.md](full-pipeline.md) | Speed without a new ledger, and what stands in the way of twice Flink |
 | | [hot-path.md](hot-path.md) | What tuning gained, and the target that it missed |

@@ -80,7 +80,7 @@ class ProposerTest {
                 STANDING, new Proposer.Orders(T0 + millis, false, () -> completedFuture(false), 0, RULES, 0));
         var _ = paced.submit(batch(1, user -> user));
         var _ = paced.submit(batch(1, user -> user + 1));
-        leadAt.applyAsLong(59_880);
+        var _ = leadAt.applyAsLong(59_880);
         answers.getLast().complete(Entry.encodeAnswer(List.of(new Verdicts(1), new Verdicts(1))));
         var _ = paced.submit(batch(1, user -> user + 2));
 
@@ -88,7 +88,7 @@ class ProposerTest {
         assertThat(entries).as("it waits for a second part").hasSize(1);
         assertThat(restNanos).isEqualTo(10_000_000);
 
-        leadAt.applyAsLong(59_900);
+        var _ = leadAt.applyAsLong(59_900);
         assertThat(entries).extracting(entry -> entry.batches().size()).containsExactly(2, 1);
     }
 
