@@ -19,34 +19,49 @@ One cause was the placement's own. Of 258 nodes, 253 hold shards, in zones of 84
 
 ## The rule
 
-Each node reports how busy its machine was in the last 30 s, and the events that each of its shards judged. A node that is over half busy, and a tenth over the mean, gives away a lead,
-and then followed copies and counter copies. A node takes a piece only if it expects to stay a tenth below the giver. Both are then measured anew, which takes 42 s after the move.
+Each node reports how busy its machine was in the last 30 s, and the events that each of its shards judged. A node whose figures stay over 70% for 30 s, and a fifth over the mean, gives away a lead,
+and then followed copies and counter copies. The taker must expect to stay 15% below the giver, and so must a leader that sends a copy, unless it stays under 70%. Both are then measured anew, which takes a minute after the move.
+Work goes back when its node would manage it, and a lead also when its taker's listeners pass the planned memory.
 
 [Earlier rules](overload.md#leads) let a leader hand over because it was slow, which under overload all are. Here only a difference between machines moves anything, and one place decides.
 
 | Question | Chosen | Passed over, and why |
 |---|---|---|
 | What is measured? | The time in which the processors were not idle | The process's own time misses the host and the network's tunnels, which took a fifth of a core. Threads' waits for the core add up to more than all of it, and were not tried. |
-| What moves? | Whole leads and copies. With one shard a node, a lead is about a fifth of its work, a followed copy a sixth, and a counter copy a twenty-fifth. | Parts of a range. The first split makes all shards split, and twice the shards [cost 11 to 15% more](storing-copies.md#each-change-by-itself). |
+| What moves? | Whole leads and copies. With one shard a node, the planner takes a lead for 29% of its work, a followed copy for 11%, and a counter copy for 3%. | Parts of a range. The first split makes all shards split, and twice the shards [cost 11 to 15% more](storing-copies.md#each-change-by-itself). |
 | Ranges by speed from the start? | No | No load has shown the speeds by then. Hosts took 1% from light servers and up to 22% from full ones. Not tried. |
 | Gateways and relays? | They stay, and their nodes give other work away | Not tried |
 | Why does evening out not undo it? | The controller's state records what each node gave, and evening out counts that as still there | A size for each node would make shards split. A ban kept in memory would end with the controller's leader, and everything would move back. |
-| How does a ring end? | A node that turns from giving to taking counts the piece 1.5 times as dear, then 5 times, then 38 | A fixed doubt ends no ring whose costs are further off. |
+| How does a ring end? | From its second turn from giving to taking, a node counts the piece three times dearer with each | A fixed doubt ends no ring whose costs are further off. |
+
+## The first rule failed on real servers
+
+It acted from 50% busy and a tenth over the mean, after 12 s, and took a lead for a fifth of a node's work. In a model it left the median node 16 to 19% idle, with 100 to 160 shifts among 258 nodes.
+Then it ran once on 48 one-core servers, and once on nine.
+
+| What happened | Why | Now |
+|---|---|---|
+| 62 shifts in eight minutes, from the cold first one on. Nodes led 0 to 3 shards, and under overload several leads had to go back. | At 50% a compiler's burst looks like a slow machine. | The higher marks and the longer time. On the recorded figures of both runs of 48, these name at most six servers at once, apart from a zone's return. |
+| Under overload, nodes with two leads were about 90% busy, and their givers 36 to 50%. | A lead was nearer a third of the work. | It counts for 29%. |
+| **One server set the rate for two minutes, with the median 34% idle.** | It was told to send a copy while it was saturated. It sent 30 MB a second, and a node that copies is not measured, so it got no relief. | The sender must have time. |
+| On the nine, nodes led 0 to 1,757 MB, where the mean was 950. | Shards grow after they have shifted, and a restart waits for the node that leads most. | A taker stays within 80% of the planned memory, and gives leads back at 100%. |
+
+The model had missed all four: its moves were free, its noise lasted one report, and its shards did not grow.
 
 ## A model of 258 nodes
 
-The real planner ran over imagined nodes in cells, of which 15% had half to four fifths of the usual speed. Moves were instant and free, and figures were off by up to 3%. This was the rule's first form, on four seeds.
+The real planner ran over imagined nodes in cells, of which one in six had half to four fifths of the usual speed. Moves are still instant and free, so this shows that the rule ends, and at best what it gains. There were two seeds.
 
-| | At first | After 3 minutes | After 5 | After 14 |
-|---|---|---|---|---|
-| The median node's idle time | 47 to 49% | 16 to 22% | 16 to 19% | 16 to 19% |
-| The rate, over that at first | 1 | 1.65 to 2.09 | 1.65 to 2.14 | 1.65 to 2.14 |
-| Shifts so far | 0 | 83 to 115 | 93 to 147 | 103 to 160 |
+| | At first | After 5 minutes | After 9 |
+|---|---|---|---|
+| The median node's idle time | Over 40% | 21 and 24% | 19 and 21% |
+| The rate, over that at first | 1 | 1.73 and 1.86 | 1.79 and 1.98 |
+| Shifts so far | 0 | 60 and 72 | 72 and 79 |
 
-`ShiftPlannerTest` holds the present rule to a quarter after five minutes. On 40 smaller clusters, whose true costs are up to twice or half the planner's, it shows that shifts end and that the rate is then no lower.
+`ShiftPlannerTest` has those runs. On 40 smaller clusters, whose true costs are drawn from a range of about threefold, it shows that shifts end and that the rate is then no lower.
 
 **Hot listeners.** With only the machine's figure, a shard whose lead cost three times the usual went round twelve modelled nodes for 29 shifts, and left the rate as it was.
-With the shard's events in the report, its leader gives up its other work in 14 shifts, and the rate rises by 39%. A lead of twenty times the usual gains only 7%: one listener cannot be divided.
+With the shard's events in the report, its leader gives up its other work in 17 shifts, and the rate rises by 39%. A hot shard still sets the rate once it fills a node alone, since one listener cannot be divided.
 
 ## Real processes
 
@@ -58,16 +73,17 @@ Not yet timed.
   Now only a stand-in may do so, and an heir counts what its host takes and its quota as busy.
 - **A new successor opened one slot for ever,** at a fifth of a core, so it looked slow and lost its own lead. Its memory's allowance follows what it needs, and that fell back to the files' estimate during each opening.
   The slot then did not fit, and was closed. 6.0.0 has the same code. With the real size kept, the threads that open slots were no longer among the busiest.
+- A node that had become fast again never got its lead back, since it had given away the copy too. It now keeps one.
 - Copies left before the lead did, because the lead's heirs had yet to be measured. Copies now wait for that.
 - In one run the slowest node kept its work for 80 s too long. The timing fits a missed report, after which it counted as newly started. That was not proven, but a short silence no longer does so.
 - Java's figure for the machine's load leaves what the host takes out of both sides of its ratio, so that is added from `/proc/stat`.
 
 ## What stands in the way
 
-- **A copy can go only to the four or so other nodes of its zone and cell,** and a lead only to its two followers. That, and the margin of a tenth, leave the model at 16 to 19%, where the aim is 15.
+- **A copy can go only to the four or so other nodes of its zone and cell,** and a lead only to its two followers. That, and the margins that real noise needs, leave the model at 19 to 21%, where the aim is 15.
 - A node's fixed cost does not move. At 17,000 events a second the median server was already 43% busy.
-- A step takes about a minute, and the first comes 100 s after a start. A host that takes a core for seconds still sets the rate.
-- The costs are rough, so a node that becomes fast again gets back most of its work, and not all.
+- A step takes about a minute, and the first comes two minutes after a start. A host that takes a core for seconds still sets the rate.
+- A leader needs time to send a copy, so under overload mostly leads and counter copies can move. With a day's state, no lead can.
 - A cold heir of a small shard may hand the lead on after its first slow verdict, and gets it back 30 s later.
 - **Producers' shares stay uneven.** [The trial](../experiments/even-shares) was not repeated: its doubt is a loss of about a tenth of the goodput, and this machine's speed varied twofold from minute to minute.
 - [T1](bugs/T1.md#a-node-half-idle-at-100-nodes) stays. An odd node now takes work from the busiest of its zone and cell under load, but its share of the copies at rest is as it was.

@@ -53,7 +53,7 @@ class ShiftPlannerTest {
         return IntStream.range(0, 40);
     }
 
-    /** The true costs are up to twice or half what the planner thinks. */
+    /** The true costs differ from what the planner thinks. */
     @ParameterizedTest
     @MethodSource("seeds")
     void shiftsComeToAnEndAndNeverLowerTheRate(int seed) {
