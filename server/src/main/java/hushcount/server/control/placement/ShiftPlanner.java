@@ -164,7 +164,7 @@ final class ShiftPlanner {
         return offers.filter(this::pays)
                 .filter(this::isAllowed)
                 .min(Comparator.<Offer>comparingDouble(
-                                offer -> Math.max(busy.leastWith(offer.from, -cost(offer)), takersPercent(offer)))
+                                offer -> Math.max(busy.usualWith(offer.from, -cost(offer)), takersPercent(offer)))
                         .thenComparingDouble(this::takersPercent));
     }
 
@@ -214,10 +214,11 @@ final class ShiftPlanner {
     }
 
     private boolean pays(Offer offer) {
-        double givers = busy.leastWith(offer.from, 0);
+        // All nodes are busier at the same point of a minute, so only like figures compare.
+        double givers = busy.usualWith(offer.from, 0);
         double takers = takersPercent(offer);
         double senders = offer.duty == Duty.LEDGER_COPY
-                ? busy.mostWith(membersAt(offer.at).getFirst(), SENDING_COST)
+                ? busy.usualWith(membersAt(offer.at).getFirst(), SENDING_COST)
                 : 0;
         boolean relieves = isTooBusy(offer.from) && LEAST_OVER_TAKER * takers < givers;
         boolean returns = mayReturn(offer.from, offer.duty)
@@ -228,7 +229,7 @@ final class ShiftPlanner {
 
     private double takersPercent(Offer offer) {
         int turns = shiftOf(offer.to, offer.duty).taking(0, minute).turns();
-        return busy.mostWith(offer.to, cost(offer) * Math.pow(DOUBT, Math.max(0, turns - 1)));
+        return busy.usualWith(offer.to, cost(offer) * Math.pow(DOUBT, Math.max(0, turns - 1)));
     }
 
     private double cost(Offer offer) {
@@ -264,7 +265,7 @@ final class ShiftPlanner {
                 offer.from,
                 Math.round(busy.leastWith(offer.from, 0)),
                 offer.to,
-                Math.round(busy.mostWith(offer.to, 0)));
+                Math.round(busy.usualWith(offer.to, 0)));
         busy.add(offer.from, -cost(offer));
         busy.add(offer.to, cost(offer));
         double evenWeights = offer.weight / offer.duty.evenWeight(topology);

@@ -26,6 +26,11 @@ final class BusyNodes {
     private static final long RANGE_MILLIS = Duration.ofSeconds(30).toMillis();
 
     private record Work(Set<Integer> leads, Set<Integer> ledgers, Set<Integer> counters) {
+        /** A counter copy less changes little, and a node that is too busy must not wait a minute for further relief. */
+        boolean goesOnAs(Work now) {
+            return leads.equals(now.leads) && ledgers.equals(now.ledgers) && counters.containsAll(now.counters);
+        }
+
         static Work of(NodeReport report) {
             return new Work(
                     report.ledgers().stream()
@@ -81,7 +86,7 @@ final class BusyNodes {
             Stint stint = stints.get(report.node());
             if (stint == null) {
                 stint = new Stint(work, nowMillis + WARMING_UP_MILLIS - RANGE_MILLIS);
-            } else if (load == null || copying.contains(report.node()) || !stint.work.equals(work)) {
+            } else if (load == null || copying.contains(report.node()) || !stint.work.goesOnAs(work)) {
                 stint = new Stint(work, Math.max(stint.fromMillis, nowMillis + NodeReport.Load.SPAN.toMillis()));
             } else {
                 stint.hear(load.busyPercent(), nowMillis);

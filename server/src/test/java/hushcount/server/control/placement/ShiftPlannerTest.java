@@ -97,7 +97,7 @@ class ShiftPlannerTest {
     void workStaysShiftedWhenTheLoadEndsAndANewNodeStillGetsItsShare() {
         UnevenMachines machines = even(9, USUAL);
         machines.speeds.put("n1", 0.5);
-        machines.run(300);
+        machines.run(900);
         PaperCluster cluster = machines.cluster;
         List<Placement> shifted = cluster.placements();
         assertThat(leaders(cluster)).doesNotContain("n1");
@@ -220,6 +220,36 @@ class ShiftPlannerTest {
         machines.run(120);
 
         assertThat(machines.changes).isZero();
+    }
+
+    @Test
+    void aLeadShiftsAlthoughAllNodesAreBusierInOnePartOfTheMinute() {
+        PaperCluster cluster = new PaperCluster(3, 3);
+        for (int second = 0; second < 150; second++) {
+            int usual = second % 20 < 10 ? 45 : 57;
+            cluster.loads.put("n1", new Load(usual * 8 / 5, Map.of()));
+            List.of("n2", "n3").forEach(node -> cluster.loads.put(node, new Load(usual, Map.of())));
+            cluster.plan();
+        }
+
+        assertThat(cluster.state.policy().shifts()).anyMatch(shift -> shift.node().equals("n1") && shift.gaveLast());
+    }
+
+    @Test
+    void aNodeThatHasJustGivenUpACounterCopyStaysMeasured() {
+        PaperCluster cluster = new PaperCluster(6, 3);
+        cluster.settle();
+        List<Placement> counters = cluster.state.topology().counters();
+        for (int node = 1; node <= 6; node++) {
+            cluster.loads.put("n" + node, new Load(node == 1 ? 95 : node == 4 ? 40 : 75, Map.of()));
+        }
+        for (int second = 0; second < 130; second++) {
+            cluster.plan();
+        }
+        assertThat(cluster.state.topology().counters()).isNotEqualTo(counters);
+        assertThat(leaders(cluster)).contains("n1");
+
+        assertThat(cluster.nodeReports.busyPercent("n1")).isPresent();
     }
 
     /** As when they share one machine. */
