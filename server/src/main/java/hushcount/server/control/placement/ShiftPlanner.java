@@ -249,9 +249,15 @@ final class ShiftPlanner {
         return shard.equals(topology.ledgers().get(offer.at))
                 && isHealthy.test(shard)
                 && (offer.duty == Duty.LEAD
-                        ? leads.mayTake(offer.to, shard)
+                        ? leads.mayTake(offer.to, shard) && !hasOnlyShedCopies(offer.to)
                         : ledgerMover.mayReplace(shard.placement(), offer.from, offer.to, cargo.apply(shard))
                                 && !sharedFiles.lacksSome(offer.to));
+    }
+
+    /** Such a node looks idle at a light load, but has shown that one lead is all that it manages. */
+    private boolean hasOnlyShedCopies(String node) {
+        return shiftOf(node, Duty.LEDGER_COPY).given() > Loads.TOLERANCE
+                && shiftOf(node, Duty.LEAD).given() < Loads.TOLERANCE;
     }
 
     /** Returns false if the move must wait its turn. */

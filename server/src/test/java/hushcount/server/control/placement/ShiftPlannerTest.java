@@ -4,6 +4,8 @@ import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.server.control.state.Shift;
+import hushcount.server.control.state.Duty;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.admin.NodeReport.Load;
 import hushcount.server.control.PaperCluster;
@@ -250,6 +252,19 @@ class ShiftPlannerTest {
         assertThat(leaders(cluster)).contains("n1");
 
         assertThat(cluster.nodeReports.busyPercent("n1")).isPresent();
+    }
+
+    @Test
+    void aNodeThatHadToGiveUpACopyGetsNoSecondLead() {
+        PaperCluster cluster = new PaperCluster(3, 3);
+        Shift shed = Shift.none("n2", Duty.LEDGER_COPY).giving(1, 0);
+        cluster.commit(cluster.state.with(cluster.state.policy().withShifts(List.of(shed))));
+        Map.of("n1", 99, "n2", 40, "n3", 50).forEach((node, busy) -> cluster.loads.put(node, new Load(busy, Map.of())));
+        for (int second = 0; second < 125; second++) {
+            cluster.plan();
+        }
+
+        assertThat(leaders(cluster)).containsExactlyInAnyOrder("n2", "n3", "n3");
     }
 
     /** As when they share one machine. */
