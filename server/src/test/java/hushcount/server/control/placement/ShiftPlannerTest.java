@@ -4,12 +4,12 @@ import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import hushcount.server.control.state.Shift;
-import hushcount.server.control.state.Duty;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.admin.NodeReport.Load;
 import hushcount.server.control.PaperCluster;
 import hushcount.server.control.placement.UnevenMachines.Costs;
+import hushcount.server.control.state.Duty;
+import hushcount.server.control.state.Shift;
 import hushcount.server.store.MemoryShares;
 import hushcount.server.view.Cells;
 import hushcount.server.view.LedgerShard;
@@ -234,7 +234,8 @@ class ShiftPlannerTest {
             cluster.plan();
         }
 
-        assertThat(cluster.state.policy().shifts()).anyMatch(shift -> shift.node().equals("n1") && shift.gaveLast());
+        assertThat(cluster.state.policy().shifts())
+                .anyMatch(shift -> shift.node().equals("n1") && shift.gaveLast());
     }
 
     @Test
