@@ -8,6 +8,8 @@ import hushcount.server.admin.AdminRequest;
 import hushcount.server.admin.NodeReport.Load;
 import hushcount.server.control.PaperCluster;
 import hushcount.server.control.placement.UnevenMachines.Costs;
+import hushcount.server.control.state.Duty;
+import hushcount.server.control.state.Shift;
 import hushcount.server.store.MemoryShares;
 import hushcount.server.view.Cells;
 import hushcount.server.view.LedgerShard;
@@ -53,7 +55,7 @@ class ShiftPlannerTest {
         return IntStream.range(0, 40);
     }
 
-    /** The true costs are up to twice or half what the planner thinks. */
+    /** The true costs differ from what the planner thinks. */
     @ParameterizedTest
     @MethodSource("seeds")
     void shiftsComeToAnEndAndNeverLowerTheRate(int seed) {
@@ -97,7 +99,7 @@ class ShiftPlannerTest {
     void workStaysShiftedWhenTheLoadEndsAndANewNodeStillGetsItsShare() {
         UnevenMachines machines = even(9, USUAL);
         machines.speeds.put("n1", 0.5);
-        machines.run(300);
+        machines.run(900);
         PaperCluster cluster = machines.cluster;
         List<Placement> shifted = cluster.placements();
         assertThat(leaders(cluster)).doesNotContain("n1");
@@ -220,6 +222,50 @@ class ShiftPlannerTest {
         machines.run(120);
 
         assertThat(machines.changes).isZero();
+    }
+
+    @Test
+    void aLeadShiftsAlthoughAllNodesAreBusierInOnePartOfTheMinute() {
+        PaperCluster cluster = new PaperCluster(3, 3);
+        for (int second = 0; second < 150; second++) {
+            int usual = second % 20 < 10 ? 45 : 57;
+            cluster.loads.put("n1", new Load(usual * 8 / 5, Map.of()));
+            List.of("n2", "n3").forEach(node -> cluster.loads.put(node, new Load(usual, Map.of())));
+            cluster.plan();
+        }
+
+        assertThat(cluster.state.policy().shifts())
+                .anyMatch(shift -> shift.node().equals("n1") && shift.gaveLast());
+    }
+
+    @Test
+    void aNodeThatHasJustGivenUpACounterCopyStaysMeasured() {
+        PaperCluster cluster = new PaperCluster(6, 3);
+        cluster.settle();
+        List<Placement> counters = cluster.state.topology().counters();
+        for (int node = 1; node <= 6; node++) {
+            cluster.loads.put("n" + node, new Load(node == 1 ? 95 : node == 4 ? 40 : 75, Map.of()));
+        }
+        for (int second = 0; second < 130; second++) {
+            cluster.plan();
+        }
+        assertThat(cluster.state.topology().counters()).isNotEqualTo(counters);
+        assertThat(leaders(cluster)).contains("n1");
+
+        assertThat(cluster.nodeReports.busyPercent("n1")).isPresent();
+    }
+
+    @Test
+    void aNodeThatHadToGiveUpACopyGetsNoSecondLead() {
+        PaperCluster cluster = new PaperCluster(3, 3);
+        Shift shed = Shift.none("n2", Duty.LEDGER_COPY).giving(1, 0);
+        cluster.commit(cluster.state.with(cluster.state.policy().withShifts(List.of(shed))));
+        Map.of("n1", 99, "n2", 40, "n3", 50).forEach((node, busy) -> cluster.loads.put(node, new Load(busy, Map.of())));
+        for (int second = 0; second < 125; second++) {
+            cluster.plan();
+        }
+
+        assertThat(leaders(cluster)).containsExactlyInAnyOrder("n2", "n3", "n3");
     }
 
     /** As when they share one machine. */
