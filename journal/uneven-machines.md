@@ -41,7 +41,7 @@ Then it ran once on 48 one-core servers, and once on nine.
 
 | What happened | Why | Now |
 |---|---|---|
-| 62 shifts in eight minutes, from the cold first one on. Nodes led 0 to 3 shards, and under overload several leads had to go back. | At 50% a compiler's burst looks like a slow machine. | The higher marks and the longer time. On the recorded figures of both runs of 48, these name at most six servers at once, apart from a zone's return. |
+| 62 shifts in eight minutes, from the cold first one on. Nodes led 0 to 3 shards, and under overload several leads had to go back. | At 50% a compiler's burst looks like a slow machine. | The higher marks and the longer time. On the recorded figures of both runs of 48, the same ratio and time from 60% on name at most six servers at once, apart from a zone's return. |
 | Under overload, nodes with two leads were about 90% busy, and their givers 36 to 50%. | A lead was nearer a third of the work. | It counts for 29%. |
 | **One server set the rate for two minutes, with the median 34% idle.** | It was told to send a copy while it was saturated. It sent 30 MB a second, and a node that copies is not measured, so it got no relief. | The sender must have time. |
 | On the nine, nodes led 0 to 1,757 MB, where the mean was 950. | Shards grow after they have shifted, and a restart waits for the node that leads most. | A taker stays within 80% of the planned memory, and gives leads back at 100%. |
@@ -50,7 +50,7 @@ The model had missed all four: its moves were free, its noise lasted one report,
 
 ## A model of 258 nodes
 
-The real planner ran over imagined nodes in cells, of which one in six had half to four fifths of the usual speed. Moves are still instant and free, so this shows that the rule ends, and at best what it gains. There were two seeds.
+The real planner ran over imagined nodes in cells, of which one in six had half to four fifths of the usual speed. Moves are still instant and free, so this shows that the rule ends, and at best what it gains. There were two seeds, and the figures are from before the last three changes below.
 
 | | At first | After 5 minutes | After 9 |
 |---|---|---|---|
@@ -65,7 +65,26 @@ With the shard's events in the report, its leader gives up its other work in 17 
 
 ## Real processes
 
-Not yet timed.
+Nine nodes on five cores had CPU quotas of half a core, but two had 26% and 30%. They had only the quick compiler, and their files in memory. One producer sent a light load for about three minutes, and then an overload for 40 s.
+Other work ran on the machine, and the same load took up to twice the processor time from one minute to the next. These runs did not check counts.
+
+| Build | Runs | Goodput, thousands a second | The median node's idle time |
+|---|---|---|---|
+| 6.0.0 | 2 | 96, 78 | 35 to 56% |
+| The first rule, after a lighter load | 3 | 105 and 90, with the faults below; 188 | 20 to 40% in the first two; 5 to 8% |
+| The higher marks | 1 | 101 | 24 to 54% |
+| Also averages for giver and taker, while tests ran on the same cores | 1 | 100 | 27 to 33% |
+
+**So no gain of the present rule is shown beyond the spread of the runs.** It relieved one of the two slow nodes before the overload, and 40 s are too short for another step. The first rule gained more here, and did harm on real servers.
+
+With the higher marks, 48 servers ran once more, on other machines, of which several lost 28 to 42% to their hosts. There were 21 shifts. Under overload the median server was 26% and then 22% idle, where it had been 34%.
+Goodput was 80,000 and 93,000 a second a server, against 82,000 and 97,000. Relief came too late, and three changes followed. **None of them has run on those servers,** and only the first on real processes.
+
+| What happened | Now |
+|---|---|
+| Slow nodes gave copies and kept their leads. The giver's lowest figure was held against the taker's highest, although all nodes are busier at the same point of a minute. | Averages are compared. |
+| A saturated node gave a counter copy, was measured anew, and so kept its lead for another minute. | A counter copy less does not begin the measurement again. |
+| A slow node that had given a copy looked idle, and got a second lead as the overload began. It set the rate for 97 s. | Such a node gets no further lead. |
 
 ## Wrong guesses, and what the runs found
 
@@ -81,6 +100,7 @@ Not yet timed.
 ## What stands in the way
 
 - **A copy can go only to the four or so other nodes of its zone and cell,** and a lead only to its two followers. That, and the margins that real noise needs, leave the model at 19 to 21%, where the aim is 15.
+- Near the limit a whole lead is too large a piece: beside a saturated node, followers at 75% cannot take it.
 - A node's fixed cost does not move. At 17,000 events a second the median server was already 43% busy.
 - A step takes about a minute, and the first comes two minutes after a start. A host that takes a core for seconds still sets the rate.
 - A leader needs time to send a copy, so under overload mostly leads and counter copies can move. With a day's state, no lead can.
