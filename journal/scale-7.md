@@ -101,17 +101,17 @@ One machine had hidden the first two, so their mends were tried on the forty-eig
 **The question, written before the run.** What are all seven figures of the last build, at the size for which they were set, and what stands in the way of those that it misses?
 Cells begin at 256 nodes, and the tail grows with the number of uneven machines, so no smaller cluster can say. The nine run beside them.
 
-The build was e4907f37, with 200 producers on fourteen 8-core machines. Those were at least two fifths idle. There were 130 million listeners, and the probe sent 1,500 events at a time.
+The build was e4907f37, with 200 producers on fourteen 8-core machines. In each phase those were at least two fifths idle. There were 130 million listeners, and the probe sent 1,500 events at a time.
 In the first seven minutes each event got a verdict, and 20,007 values agreed with the 5.7 billion that were acknowledged. An even loss of two in a million would have shown.
 
 | | 6.0.0 | 7.0.0 | Target |
 |---|---|---|---|
 | A kill of all: nine that lead 1.5 GB | 181 s at 1.6 GB; 130 s in the study | **51 s** | 20 s |
-| The same on 258 | 174 s at 0.44 GB, in the study | **82 s** at 0.61 GB, **and waits of 10 to 50 s for three more minutes** | 25 s |
-| A probe's wait when large shards split, on the nine | 17 to 19 s | **0.9, 1.4 and under 1 s,** for three, six and one at once | 1 s |
+| The same on 258 | 174 s at 0.44 GB, in the study | **82 s** at 0.61 GB, **and waits of up to a minute for three more minutes** | 25 s |
+| A probe's wait when large shards split, on the nine | 17 to 19 s | **0.9, 1.4 and 0.4 s,** for three, six and one at once | 1 s |
 | The median server's idle time under overload | 40 to 47% | **29%** | 15% |
 | Goodput there | 16.6 million a second | **18 million** | 30 million |
-| The rate held with an ack p99 of 1 s | None | **8 million** (the worst producer's p99 was 0.78 s), for one minute, after the shifts of the overload | 15 million |
+| The rate held with an ack p99 of 1 s | None | **8 million** (p50 0.46 s, p99 0.73 s), for one minute, after the overload's shifts. No higher rate was tried then. | 15 million |
 | A zone's return at 8 million | 14.5 s | **18 s** | 5 s |
 
 ### Rising load
@@ -135,21 +135,21 @@ Goodput counts an event once its whole batch has verdicts. *Answered* is what th
 
 ### Where the time goes
 
-After the overload a second load followed, at 4.5 million with a minute of 8, and all were killed during it. **Its counts are unchecked,** since the releases had not caught up when the machines were returned.
+After the overload a second load followed, at 4.5 million with a minute of 8, and all were killed during it. Its 2.1 billion events all got verdicts too, and its counts were right.
 
 | | Overload, 18 million a second | The kill of all on 258; the shares are of seconds 11 to 81 |
 |---|---|---|
 | The limit | About 26 million at these costs, if all servers were equally full | About 10 s, as estimated above |
 | Half of the servers; 90%; the last | Idle: 29%; 14%; none | Running after 4.0; 5.5; 9.3 s. The controller led after 12 s. Shards had leaders after 24; 30; 42 s. `up` after 74; 112; over 130 s. |
 | Computing; in the system; on disk; taken by the host; idle | 37; 26; 1; 7; **29%** | **59; 22;** 0; 10; 9% |
-| Why the last were last | Five to ten had under 5% idle. Most of them led two or three shards, which shifts had given them before the load rose. | The last had taken over a second lead during the start, had no idle time, and answered `busy`. Its judging got 4% of the core. |
+| Why the last were last | Five to ten had under 5% idle. Over half of the least idle led two or three shards, after shifts. | The last had taken over a second lead during the start, had no idle time, and answered `busy`. Its judging got 4% of the core. |
 
 **What stands in the way:**
 
 - **One slow leader still sets everybody's rate,** and relief takes minutes. A shard is the unit of work, and a node leads about one, so a shift halves one node's leads and doubles another's.
-- **The 258 had not recovered from the kill when the load ended, three minutes later.** That same node still answered `busy`, and **the next release came after 242 s,** where the study of 6.0.0 had 151. The cause was not traced.
+- **The 258 had not recovered from the kill when the load ended, three minutes later.** They took 3.0 of 4.5 million a second, and that same node still answered `busy`. **The next release came after 242 s,** where the study of 6.0.0 had 151, and releases had caught up after 316. The cause was not traced.
   From 11 to 21 s the servers were 30% idle, before most had their leads.
 - **The nine** had all leaders after 28 s, and no idle time from 11 s on. Opening slots took 1.5 to 7 processor-seconds a node, beside compilers (16 to 19% of the core), the network, followed copies and the counters.
   The two slowest had judged few batches by 37 s. Counts were right, and every event got a verdict.
 
-All runs of this entry took about 245 core-hours.
+All runs of this entry took about 240 core-hours.
