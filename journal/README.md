@@ -90,6 +90,7 @@ bug of the last round of testing: who found it, its cause, the fix and the test.
 | | [speed-benchmarks.md](speed-benchmarks.md) | Checking noisy counts under load, and a fair comparison with Flink |
 | | [where-the-time-goes.md](where-the-time-goes.md) | Twelve servers at full rate: what they do, what they wait for, and the limit |
 | | [scale-7.md](scale-7.md) | Where the time goes on 9, 48 and 258 one-core servers, before and after the work below |
+| | [checks-7-speed.md](checks-7-speed.md) | Recorded runs of that work under faults |
 | | [peer-7.md](peer-7.md) | Events per CPU-second beside 6.0.0 |
 | | [start.md](start.md) | A start until its shards have leaders: the extra election, handshakes, and what can wait |
 | | [opening-slots.md](opening-slots.md) | A start from there: short tails, and leads before all else |

@@ -21,7 +21,7 @@ Each id has a file in [`bugs/`](bugs) once it has been worked on. The [README](.
 | Input | A2400 to A2402, A2407 to A2409, A2805, O2410, O2411, O2813, H2403 | | |
 | PostgreSQL | The other 21 | A2300 | |
 | Memory and disk | H2600 to H2603, H304 | H1050, H95 | H2650, H2653, H2654, H112 |
-| Health, starts and splits | | | O2102 to O2104, H362, H439, H37, H540, H2651, H2652, H20, H94, T1 |
+| Health, starts and splits | | H2651, H2652, H20 | O2102 to O2104, H362, H439, H37, H540, H94, T1 |
 | The dashboard | | | A2950 to O2959 |
 | Intervals, and what was called beyond fixing | | | A14, A84, A573, T3, L16, N5, A54, L219, L15, L28, A65, N201, N14, L70, O902, A57 |
 
@@ -34,6 +34,7 @@ Each id has a file in [`bugs/`](bugs) once it has been worked on. The [README](.
 | Testers of 6.0.0's code | L3001, A3002, H3003, L3020, A3021, H3023, S3040, L3041, L3042, L3043, L3046, O3048 | L3024, N3044, L3045 | A3022, O3047 |
 | Testers of the fixes | S3060, S3061, A3063, L3064, O3065, L3066, A3070, A3071, O3072, O3074, A3075, A3076, H3090, L3091, O3093, A3110, N3111, A3112, A3113, O3114, A3115, A3117 | S3062, S3116 | N3073, A3077, O3078, S3079, O3092, A3118 |
 | A seeded test | H2910 | | |
+| The speed work, its review and its runs | H3250, H3255 | N3251 | H3252, H3253, N3254 |
 
 H3094 is a cost that stays: one full node beside a dead one stops all events.
 
@@ -45,6 +46,8 @@ H3094 is a cost that stays: one full node beside a dead one stops all events.
 - **Changed tests** that the testers judged looser: the simulation's `Analyst` no longer notices an `incomplete` that vanishes. `CatalogueUpdateTest`'s property has no undated records. `PricesTest` no longer checks that smaller keys cost more, and `PricesIT` has lower bounds, as the prices do. `TablesTest` allows an abandoned day's last rows sooner. They found the others as strict, and `StallGuardTest` was not read.
 - Of the 198 scripts of older bugs, 137 were run, on a commit before the last fixes, and 136 passed. The other 61 were not reached.
 - The older script on a second cluster in the first's folder waits for a release that is now withheld ([N2504](bugs/N2504.md)). Its mended form needs an independent reading.
+- **The speed work** has [a record under faults](checks-7-speed.md), which lists what it left out, and had few shifts of work. The fixes of N3251 and H3255 came after it. Shifts have shown no gain in goodput beyond the machines' spread.
+  `DispatcherTest` allows 48 nodes 350 ms where it allowed 300, and `ShiftPlannerTest` was loosened with its rule. The script of H2651 no longer reaches a split.
 - The cluster still admits 5.0.0's level. Only the upgrade from 6.0.0 was run node by node.
 - The testers' scripts are on the branch `scripts-of-finds`, which is not to be merged.
 - The fixes cost the Java client's way no measurable time ([peer-7.md](peer-7.md)). The checks of JSON's `user` and of the store's claim have not been timed.

@@ -7,6 +7,6 @@ That needs no overload, and the proof's list of shared limits did not name it. 6
 
 **Fix.** Nothing waits for the pace in a minute's last 100 ms. That costs a few small entries a minute.
 
-**What remains.** A part still waits for the entry in flight. In cells, a gateway gathers for 50 ms from its first request, and gathered in 6.0.0 too. That twin is **not mended**; the proof now lists it.
+**What remains.** A part still waits for the entry in flight. In cells, a gateway gathers for 50 to 100 ms from its first request, and gathered in 6.0.0 too. That twin is **not mended**; the proof now lists it.
 
 **Test.** `ProposerTest.thePaceHoldsNoPartPastTheEndOfItsMinute`, which failed without the fix.

@@ -141,7 +141,7 @@ public final class Gate {
         return open;
     }
 
-    /** Whether the last survey found no leader, and no member that should lead before this one has as long a log. */
+    /** Whether the last survey found no leader, all other members intact, and none that should lead before this one with as long a log. */
     public boolean isFirstInLine() {
         return firstInLine;
     }
@@ -360,8 +360,11 @@ public final class Gate {
         }
     }
 
-    private static Optional<String> firstInLine(Map<String, ReplicaStanding> answers, GroupView view) {
-        if (answers.values().stream().anyMatch(ReplicaStanding::leader)) {
+    /** A member without a mark must hear from all others. If the group served before it had, one more loss would strand it. */
+    private Optional<String> firstInLine(Map<String, ReplicaStanding> answers, GroupView view) {
+        Set<String> marked = FloorRule.nodesThat(ReplicaStanding::intact, answers);
+        if (answers.values().stream().anyMatch(ReplicaStanding::leader)
+                || !view.members().stream().allMatch(node -> node.equals(self) || marked.contains(node))) {
             return Optional.empty();
         }
         TermIndex newest = ReplicaStanding.newest(answers.values()).last();

@@ -34,9 +34,14 @@ class FirstElectionTest {
     }
 
     @Test
-    void theFirstInLineStandsWithoutWaitingForItsTimer() {
+    void theFirstInLineStandsWithoutItsTimerOnceTheOthersHavePassedAGate() {
         group.tuning = new Tuning(Duration.ofHours(1), TestGroup.TUNING.leastLogBytes(), Duration.ZERO);
         answerAs("b", "c");
+        group.start("a");
+        group.await("a's gate", () -> group.status("a").role().compareTo(Role.GATED) > 0);
+        group.stop("a");
+        assertThat(votesAsked).as("votes asked of new members").hasValue(0);
+
         group.start("a");
 
         group.await("a to stand", () -> votesAsked.get() > 0);
