@@ -89,6 +89,14 @@ bug of the last round of testing: who found it, its cause, the fix and the test.
 | Speed | [baseline.md](baseline.md) | The first commit that did the whole job, and its figures |
 | | [speed-benchmarks.md](speed-benchmarks.md) | Checking noisy counts under load, and a fair comparison with Flink |
 | | [where-the-time-goes.md](where-the-time-goes.md) | Twelve servers at full rate: what they do, what they wait for, and the limit |
+| | [scale-7.md](scale-7.md) | Where the time goes on 9, 48 and 258 one-core servers, before and after the work below |
+| | [peer-7.md](peer-7.md) | Events per CPU-second beside 6.0.0 |
+| | [start.md](start.md) | A start until its shards have leaders: the extra election, handshakes, and what can wait |
+| | [opening-slots.md](opening-slots.md) | A start from there: short tails, and leads before all else |
+| | [uneven-machines.md](uneven-machines.md) | Shifting work by measured load, and how the first rule failed |
+| | [one-beat.md](one-beat.md) | What a node's fixed cost is made of, and a beat that real clocks broke |
+| | [splits.md](splits.md) | A child that takes over its parent's slots and lead |
+| | [gathering.md](gathering.md) | Fewer messages through gateways, and a needless snapshot at a zone's return |
 | | [last-tuning.md](last-tuning.md) | Tuning that gained nothing, and runs of ten minutes |
 | | [full-pipeline.md](full-pipeline.md) | Speed without a new ledger, and what stands in the way of twice Flink |
 | | [hot-path.md](hot-path.md) | What tuning gained, and the target that it missed |

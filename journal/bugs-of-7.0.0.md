@@ -47,7 +47,7 @@ H3094 is a cost that stays: one full node beside a dead one stops all events.
 - The older script on a second cluster in the first's folder waits for a release that is now withheld ([N2504](bugs/N2504.md)). Its mended form needs an independent reading.
 - The cluster still admits 5.0.0's level. Only the upgrade from 6.0.0 was run node by node.
 - The testers' scripts are on the branch `scripts-of-finds`, which is not to be merged.
-- No speed was measured. The checks of JSON's `user`, the intake's limit and the store's claim all lie on busy paths.
+- The fixes cost the Java client's way no measurable time ([peer-7.md](peer-7.md)). The checks of JSON's `user` and of the store's claim have not been timed.
 
 ## Leads
 

@@ -54,3 +54,30 @@ Each minute still waits for its verdicts, because only then is it known how far 
 The aim of a million events a second was not measured, and is unlikely to be met: one thread reads the files, and one sends them. The index of the sorted input grows with its minutes, so memory is not quite level over the days.
 
 `replay` also gave up at an HTTP 408 on a busy machine. The commands now repeat such a request, of which the node has taken nothing.
+
+### In 7.0.0
+
+The aim was 10 s for 360,000 events, and **it is missed.** One generated `fans` day ran with `--every 1d` on four pinned cores beside other work, without the cache of `train`. The builds took turns, and counted the same events.
+
+| 6.0.0 | 7f518bba9 |
+|---|---|
+| 134, 135, 129 s | 83, 80, 80 s |
+
+Three changes gave that, and were not timed singly. A replay's node has 4 counter shards in place of 48, each of which syncs every minute: their saver fell from 27 to 7 processor-seconds.
+Waits are polled sooner. And [a lone founder no longer waits 5 s](start.md), which a replay with late events pays twice. `admin import` gains only the last two, since its shards must be the real cluster's. It was not timed.
+
+| Where a first day's time went before, under a profiler | s |
+|---|---|
+| Waiting for the release that could raise the caps, 1,300 times | 72 |
+| Moving the clock | 28 |
+| Waiting for each minute's verdicts | 20 |
+| Starting two nodes | 21 |
+
+**What stands in the way.** A minute takes a seal, its audit, four entries of the controller, a witness and a round trip of events, in series. For 10 s all that would have to take 7 ms, and the audit alone takes 17.
+With `caps.expected_events` no release is waited for, and that build still took 56 s on a busy machine, of which 23 were verdicts and 22 the starts.
+
+| Not built | Why |
+|---|---|
+| Run ahead, and start again if a release called for a rise | With fresh noise that would read the activity twice. With the same noise, counting would have to repeat bit for bit. |
+| Skip the wait once the listeners can no longer grow fourfold in 256 minutes | It might spare two thirds of the steps. But it needs a lower bound on a published value that the API does not show by minute, and a new step in the proof. |
+| Send several minutes before their verdicts come | A ledger that lacks room for later minutes answers `retry`. Other listeners' events would then reorder one listener's. |

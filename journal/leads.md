@@ -2,6 +2,13 @@
 
 From models that tested or fixed 3.0.0. None is shown to be a bug, unless it says so.
 
+## From 7.0.0's speed work
+[The review](privacy-review-7.md#the-speed-work) has the reasons.
+- `ComingLeads` lets the batches that waited go newest first. The Java client has only one under way for each shard.
+- By reading, `HeadStart` and an unclaimed inheritance can keep listeners in memory for about 30 s past their horizon.
+- By reading, nodes that keep restarting put off all splits and evening out, if they are at least two and a fifth of the cluster.
+- Step 13 of the proof leaves out that a change of the controller's leader keeps a catch-up's incident without delaying a release.
+
 ## From 6.0.0's changes
 - [changed-tests.md](changed-tests.md) names two tests that are looser than needed, with remedies. Many new tests were never run against the code without their fix.
 - `PostgresIT` failed twice in three runs where a model of its noise gives 12%. On a real node of 6.0.0 with the test's old settings and events, 3 of 39 days had no ratio, each since a figure had no estimate: the day's events all come in one minute. That fits the model, and has nothing to do with the export. The two failures themselves were not traced.

@@ -178,7 +178,7 @@ At 200,000 events a second, one traced start had the ledgers' gates open after 1
 
 The trials of options restarted one cluster again and again, and its growing log added more than any option saved. So they rule out only a large gain. Two leads remain:
 
-- After each of the three kills of all, the controller's term rose by two and it led after 6.9 to 8.3 s, with the cores partly idle. On 5.0.0 the term rose by one, and it took 5.4 to 5.7 s. The cause is not known.
+- After each of the three kills of all, the controller's term rose by two and it led after 6.9 to 8.3 s, with the cores partly idle. On 5.0.0 the term rose by one, and it took 5.4 to 5.7 s. [The cause was found later](start.md#changes).
 - In the second fault of 24 s, a restarted node won its own shard and opened it cold, while the survivor had it open. A cold winner defers only to nodes before it in the placement. It could offer the lead to any
   warm copy, but must not hand it back to one that gave it away for lack of memory.
 

@@ -35,3 +35,4 @@ So the lateness has to outlast the outage. The default is an hour; the runs that
 
 **Since the ledger keeps files,** a load replays about 32 MiB of log and opens only the leaders' slots. What is left is mostly the start of a JVM on one core: see [recovery](../ledger-recovery.md). `bench/run recovery` shows it.
 [cold-starts.md](../cold-starts.md) has the latest trace and fixes, which `LoadOrderTest`, `StateFilesTest` and `DayLayoutTest` cover. `SpareOpeningTest` shows what stays open: one event waits for all of its shard's slots.
+Opening them is now about three times as fast, and has the core to itself: see [opening-slots.md](../opening-slots.md), which also says why the slots that events need are not opened first.

@@ -30,3 +30,5 @@ An event also takes more processor time than in 3.0.0, since three copies check,
 **Tests.** `OutboxTest.snapshotsReadOneOlderFileInAMinuteAndSoAllInTurn`, `FoundingTest.aFewLargeMachinesLeadSeveralLedgerShardsEachAlsoAfterAnAbandonedDay`. `EffectPackerTest`, `HeldRowsTest` and `WaitingSnapshotTest` cover the last change. `WrittenBytesTest` shows what is left.
 
 **In 6.0.0.** The bytes are the same, so this stays open. With the nodes' files in memory the same machine holds the rate, which shows that only the disk is left; see [full-pipeline.md](../full-pipeline.md).
+
+**In 7.0.0.** The ledger's stored form and its bytes are the same again, so this stays open. Real one-core servers wrote about 440 bytes for an event; [one-beat.md](../one-beat.md) has their profile.

@@ -129,7 +129,7 @@ final class Dispatcher {
 
     private void scan(long now) {
         gathering.follow(now);
-        nextScanMillis = Math.min(now + lanes.all().length / LANES_SCANNED_PER_MILLI, gathering.nextTurnMillis());
+        nextScanMillis = Math.min(now + lanes.all().length / LANES_SCANNED_PER_MILLI, gathering.nextDepartureMillis());
         watchOldest(now);
         // A caller that takes retry from a stuck shard has no use for waiting, and nobody's events should expire for
         // it.
@@ -153,17 +153,22 @@ final class Dispatcher {
                         .add(lane);
             }
         }
-        ready.keySet().removeIf(entrance -> courier.isHeld(entrance, now));
         if (!silent.isEmpty()) {
             courier.probeIfDue(silent, shards.route().fields(), now);
         }
-        sendShared(ready, now);
+        if (gathering.isOn(now)) {
+            // Departures are ration enough, and holding a late lane's request would make the next departure late too.
+            ready.values().forEach(group -> courier.sendTogether(group, now));
+        } else {
+            ready.keySet().removeIf(entrance -> courier.isHeld(entrance, now));
+            sendRationed(ready, now);
+        }
     }
 
     /** How long to sleep before the next step, unless idle. */
     long nextSleepMillis() {
         long now = clockMillis.getAsLong();
-        return pace.nextSleepMillis(gathering.nextTurnMillis() - now, gathering.holdsLong(now));
+        return pace.nextSleepMillis(gathering.nextDepartureMillis() - now, gathering.holdsLong(now));
     }
 
     /** For when no more events can come until some have verdicts. */
@@ -219,7 +224,7 @@ final class Dispatcher {
         return unfinished.iterator().next();
     }
 
-    private void sendShared(Map<Node, List<ShardLane>> ready, long now) {
+    private void sendRationed(Map<Node, List<ShardLane>> ready, long now) {
         record Group(List<ShardLane> lanes, int events, long sinceMillis) {}
         List<Group> groups = new ArrayList<>();
         for (List<ShardLane> group : ready.values()) {

@@ -262,14 +262,13 @@ class DispatcherTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"3, 6, 1, 7, 230", "48, 144, 1, 4, 420", "800, 1600, 25, 4, 450"})
+    @CsvSource({"3, 6, 1, 7, 190", "48, 144, 1, 4, 350", "800, 1600, 25, 4, 350"})
     void aBusyClientSendsEachNodeOrCellFewRequests(
             int nodes, int shards, int cellSize, int mostPerSecond, int longestWaitMillis) {
         Simulation sim = new Simulation(1, nodes, shards, null);
         if (cellSize > 1) {
             sim.formCells(cellSize);
         }
-        sim.logsOnTheBeat = true;
         for (int millis = 0; millis < 1000; millis += 5) {
             sim.send(37);
             sim.run(5);

@@ -1,6 +1,5 @@
 package hushcount.client;
 
-import hushcount.env.Beat;
 import hushcount.rpc.RpcException;
 import hushcount.rpc.RpcException.Kind;
 import hushcount.wire.Envelope;
@@ -43,10 +42,6 @@ final class Simulation implements Transport {
     final List<Node> doors = new ArrayList<>();
 
     ToIntFunction<Ingest.Part> latencyMillis = _ -> 20;
-
-    /** Whether leaders wait for the beat before that, as they do under a steady load. */
-    boolean logsOnTheBeat;
-
     double lostAnswers;
     int requests;
     int steps;
@@ -203,7 +198,7 @@ final class Simulation implements Transport {
             return CompletableFuture.failedFuture(new RpcException(Kind.UNREACHABLE, "refused"));
         }
         CompletableFuture<byte[]> answer = silence(timeout);
-        after(latency + (logsOnTheBeat ? Beat.untilNextMillis(now) : 0), () -> deliver(node, request, answer));
+        after(latency, () -> deliver(node, request, answer));
         return answer;
     }
 

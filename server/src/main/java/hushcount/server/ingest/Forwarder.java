@@ -1,6 +1,5 @@
 package hushcount.server.ingest;
 
-import hushcount.env.Beat;
 import hushcount.env.Environment;
 import hushcount.rpc.RpcException;
 import hushcount.rpc.RpcHandler;
@@ -29,12 +28,14 @@ import java.util.stream.IntStream;
  * The second hop of producers' letters. All that a door has for one node travels in one message a round, and a node that
  * does not answer gets no more than a few. So a node's messages do not grow with the producers, nor with its own trouble.
  *
- * <p>Rounds come just before a {@link Beat}, so a leader gets the messages of all doors together, and logs them at once. A door whose
- * envelopes do not overlap has nothing to merge, and passes each on as it comes.
+ * <p>Busy producers send at about the same moments, so a round comes soon after the first letter. A door whose envelopes do not overlap
+ * has nothing to merge, and passes each on as it comes.
  */
 final class Forwarder {
-    /** For the way to the leaders. */
-    private static final long LEAD_MILLIS = 15;
+    /** Covers the usual differences between producers' clocks and ways. */
+    static final Duration GATHERING = Duration.ofMillis(50);
+
+    static final Duration SHORTEST_ROUND = Duration.ofMillis(100);
 
     /** Several of the producers' rounds, so that it outlasts the rest between them. */
     private static final Duration CROWDED_TIME = Duration.ofSeconds(2);
@@ -59,6 +60,7 @@ final class Forwarder {
     private final AtomicLong heldBytes = new AtomicLong();
     private final Map<String, Line> lines = new LinkedHashMap<>();
     private long crowdedUntilNanos;
+    private long lastRoundNanos;
     private boolean roundIsSet;
 
     Forwarder(Environment env, Peers peers, RpcHandler ledger) {
@@ -66,6 +68,7 @@ final class Forwarder {
         this.peers = peers;
         this.ledger = ledger;
         crowdedUntilNanos = env.nanoTime();
+        lastRoundNanos = crowdedUntilNanos;
         peers.register(PeerMethod.FORWARDED_INGEST, this::receive);
     }
 
@@ -94,13 +97,12 @@ final class Forwarder {
         return answers;
     }
 
-    /** How long a letter that comes now waits here. */
+    /** How long a letter that comes now waits here, at most. */
     synchronized Duration untilRound() {
-        return env.nanoTime() - crowdedUntilNanos < 0 ? untilBeat() : Duration.ZERO;
-    }
-
-    private Duration untilBeat() {
-        return Duration.ofMillis(Beat.untilNextMillis(env.currentTimeMillis() + LEAD_MILLIS));
+        long now = env.nanoTime();
+        return now - crowdedUntilNanos < 0
+                ? Duration.ofNanos(Math.max(GATHERING.toNanos(), lastRoundNanos + SHORTEST_ROUND.toNanos() - now))
+                : Duration.ZERO;
     }
 
     private synchronized void noteEnvelope() {
@@ -129,11 +131,12 @@ final class Forwarder {
         long now = env.nanoTime();
         synchronized (this) {
             roundIsSet = false;
+            lastRoundNanos = now;
             lines.forEach((node, line) -> plan(node, line, now, work));
             lines.values().removeIf(line -> line.waiting.isEmpty() && line.unanswered == 0);
         }
         work.forEach(Runnable::run);
-        setRound(untilBeat());
+        setRound(SHORTEST_ROUND);
     }
 
     private void plan(String node, Line line, long now, List<Runnable> work) {

@@ -1,6 +1,7 @@
 package hushcount.server.ledger;
 
 import hushcount.env.Clock;
+import hushcount.server.ledger.files.OpenRuns;
 import hushcount.server.ledger.protocol.SplitSlots;
 import java.time.Duration;
 import java.util.Arrays;
@@ -25,7 +26,7 @@ final class Inheritances implements AutoCloseable {
      * @param slotBytes they take no more than this
      */
     @SuppressWarnings("ArrayRecordComponent") // Never compared.
-    record Inheritance(byte[] seedFiles, CompletableFuture<SplitSlots> slots, long slotBytes) {
+    record Inheritance(byte[] seedFiles, OpenRuns runs, CompletableFuture<SplitSlots> slots, long slotBytes) {
         void discard() {
             var _ = slots.thenAccept(SplitSlots::close);
         }
@@ -47,6 +48,12 @@ final class Inheritances implements AutoCloseable {
 
     synchronized boolean areLeftFor(int child) {
         return byChild.containsKey(child);
+    }
+
+    /** They suit any snapshot, since each is known by its file. */
+    synchronized OpenRuns runsFor(int child) {
+        Left left = byChild.get(child);
+        return left == null ? OpenRuns.NONE : left.inheritance.runs;
     }
 
     /**

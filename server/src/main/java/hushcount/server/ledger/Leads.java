@@ -25,7 +25,14 @@ final class Leads implements AutoCloseable {
     /** A new lead or view, a part and an answer each wake the thread. This is how soon it notices strain. */
     private static final Duration LONGEST_REST = Duration.ofMillis(250);
 
+    /**
+     * From the node's start. A child has no majority until a follower has applied the split, and after a power cut the followers load
+     * last. The first seal comes at once, so all producers would wait for that.
+     */
+    static final Duration NO_LARGE_SPLITS_FOR = Duration.ofMinutes(1);
+
     private final Environment env;
+    private final long startedNanos;
     private final String self;
     private final ClusterView cluster;
     private final ClusterClock clock;
@@ -50,6 +57,7 @@ final class Leads implements AutoCloseable {
             Lease lease,
             Predicate<Copy> couldJudge) {
         this.env = env;
+        startedNanos = env.nanoTime();
         self = peers.self();
         this.cluster = cluster;
         this.clock = clock;
@@ -171,6 +179,12 @@ final class Leads implements AutoCloseable {
         List<DayRules> days =
                 clock.flows() ? openDays : openDaysOf(Objects.requireNonNullElse(cluster.current(), view));
         return new Proposer.Orders(
-                time.getAsLong(), disputed, disputedLater, barrier.awaitedMillis(), days, copy.shard.splitChild());
+                time.getAsLong(), disputed, disputedLater, barrier.awaitedMillis(), days, childToSplitOff(copy));
+    }
+
+    /** A split that is put off happens as a later minute ends. */
+    private int childToSplitOff(Copy copy) {
+        boolean hasJustStarted = env.nanoTime() - startedNanos < NO_LARGE_SPLITS_FOR.toNanos();
+        return hasJustStarted && copy.machine.isLarge() ? 0 : copy.shard.splitChild();
     }
 }

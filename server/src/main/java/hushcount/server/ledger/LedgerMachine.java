@@ -583,7 +583,12 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
         try (var in = new ChecksummedInput(snapshot.resolve(STATE_FILE), STATE_FORMAT)) {
             committed = Committed.decode(setting.genesis, in.readSized());
         }
-        ShardFiles files = ShardFiles.restore(setting.env, listenersFolder(), snapshot, setting.limits.files());
+        ShardFiles files = ShardFiles.restore(
+                setting.env,
+                listenersFolder(),
+                snapshot,
+                setting.limits.files(),
+                setting.threads.inheritances.runsFor(shard));
         outbox.restart(committed.end(), snapshot);
         begin(committed, files, inherit(snapshot));
     }
@@ -716,7 +721,8 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
         addToSeed(seed);
         HashRange range = child.state().standing().range();
         write(child.state().encode(), state.files.capture(range), seed);
-        var left = new Inheritance(Capture.listingIn(seed), new CompletableFuture<>(), state.judge.slotBytes());
+        var left = new Inheritance(
+                Capture.listingIn(seed), state.files.openRuns(), new CompletableFuture<>(), state.judge.slotBytes());
         setting.threads.inheritances.leave(child.shard(), left);
         try {
             surroundings.childBorn(child.shard(), seed);

@@ -22,7 +22,11 @@ final class LoadOrder {
     /** A copy that has just been loaded has no work until the election's winner has passed it the lead. */
     private static final Duration FOR_HAND_OVER = Duration.ofMillis(1500);
 
-    /** A copy of a shard that this node should lead. */
+    /**
+     * A copy of a shard that this node should lead.
+     *
+     * @param isOpeningSlots or judging the events that have waited for them
+     */
     record Lead(Role role, boolean isOpeningSlots) {}
 
     private final Clock clock;

@@ -2,7 +2,6 @@ package hushcount.server.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import hushcount.env.Beat;
 import hushcount.env.Environment;
 import hushcount.server.peer.PeerMethod;
 import hushcount.server.store.MemoryNetwork;
@@ -24,7 +23,7 @@ class ForwarderTest {
     private final TreeMap<Long, List<Runnable>> alarms = new TreeMap<>();
     private final BlockingQueue<Integer> lettersPerMessage = new LinkedBlockingQueue<>();
     private final Forwarder forwarder;
-    private long now = 1000 * Beat.GAP_MILLIS;
+    private long now;
 
     ForwarderTest() {
         MemoryNetwork network = new MemoryNetwork();
@@ -36,20 +35,22 @@ class ForwarderTest {
     }
 
     @Test
-    void aLoneEnvelopeGoesAtOnceAndOverlappingOnesTogetherJustBeforeTheBeat() throws Exception {
-        long beat = now + Beat.GAP_MILLIS;
+    void aLoneEnvelopeGoesAtOnceACrowdsTogetherAndLateOnesInTheNextRound() throws Exception {
         post();
-        runUntil(now);
+        runUntil(0);
         assertThat(lettersPerMessage.take()).isOne();
 
         for (int envelope = 0; envelope < 12; envelope++) {
-            runUntil(now + 10);
+            runUntil(320 + 4 * envelope);
             post();
         }
-
-        assertThat(alarms.keySet()).singleElement().matches(due -> due > beat - 25 && due < beat);
-        runUntil(beat);
+        long round = 320 + Forwarder.GATHERING.toMillis();
+        assertThat(alarms.keySet()).containsExactly(round);
+        runUntil(round + 1);
         assertThat(lettersPerMessage.take()).isEqualTo(12);
+
+        post();
+        assertThat(alarms.keySet()).containsExactly(round + Forwarder.SHORTEST_ROUND.toMillis());
     }
 
     private void post() throws IOException {

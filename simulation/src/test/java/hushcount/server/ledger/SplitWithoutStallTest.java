@@ -99,6 +99,29 @@ class SplitWithoutStallTest {
         });
     }
 
+    @Test
+    void aLargeShardDoesNotSplitJustAfterItsLeadersStart() {
+        play(1, ALONE, LedgerLimits.DEFAULT, (ledgers, _) -> {
+            for (int first = LISTENERS; ledgers.on("a").listenerBytes() < 20 << 20; first += 10_000) {
+                Event[] newListeners = IntStream.range(first, first + 10_000)
+                        .mapToObj(user -> new Event(user, user, Minutes.startMillis(NOON), "x"))
+                        .toArray(Event[]::new);
+                assertAll(ledgers, 1, newListeners, Verdict.COUNTED);
+            }
+            ledgers.stop("a");
+            ledgers.start("a");
+            assertAll(ledgers, 1, plays(1, HashRange.ALL), Verdict.DUPLICATE);
+
+            ledgers.setClock(NOON + 1);
+            await(() -> ledgers.copy("a", 1).orElseThrow().sealedMinute() == NOON);
+            assertThat(ledgers.copy("a", 1).orElseThrow().children()).isEmpty();
+
+            process.sleep(Leads.NO_LARGE_SPLITS_FOR);
+            ledgers.setClock(NOON + 2);
+            await(() -> ledgers.copy("a", 1).orElseThrow().children().contains(CHILD));
+        });
+    }
+
     /** The leader, or every node, stops at some moment of the split. A leader that returns may find that the child has gone on. */
     @ParameterizedTest
     @MethodSource("seeds")
@@ -136,6 +159,10 @@ class SplitWithoutStallTest {
     }
 
     private void play(int seed, List<String> nodes, Story story) {
+        play(seed, nodes, LedgerLimits.TINY, story);
+    }
+
+    private void play(int seed, List<String> nodes, LedgerLimits limits, Story story) {
         var scheduler = new Scheduler(seed, Instant.ofEpochMilli(Minutes.startMillis(NOON)));
         process = new SimulatedProcess(scheduler, new Machine("all", 8, 1));
         var _ = scheduler.run(process, () -> {
@@ -144,7 +171,7 @@ class SplitWithoutStallTest {
                     (directory, peers, copier) -> new ModelHost(process, directory, peers, copier, 1 << 20),
                     new Disk(scheduler).mount(),
                     nodes,
-                    LedgerLimits.TINY)) {
+                    limits)) {
                 await(() -> leaderOf(ledgers, 1).equals("a"));
                 assertAll(ledgers, 1, plays(1, HashRange.ALL), Verdict.COUNTED);
                 var ordered = new LedgerShard(1, HashRange.ALL, Placement.on(nodes), 0, CHILD, null);

@@ -22,17 +22,17 @@ import java.util.Set;
  */
 final class BusyForecast {
     /** The cost of a node that holds nothing. */
-    private static final double IDLE_COST = 1;
+    private static final double IDLE_COST = 2.5;
 
-    /** A node's percent for each unit of cost, by its lowest and highest figure. */
-    private record Slowness(double least, double most) {
+    /** A node's percent for each unit of cost, by its lowest and its average figure. */
+    private record Slowness(double least, double usual) {
         static Slowness of(IntSummaryStatistics percents, double cost) {
-            return new Slowness(wanted(percents.getMin()) / cost, wanted(percents.getMax()) / cost);
+            return new Slowness(wanted(percents.getMin()) / cost, wanted(percents.getAverage()) / cost);
         }
 
         /** A node that is never idle puts work off, and would use more time than it has. */
-        private static double wanted(int percent) {
-            return percent >= 98 ? 105 : percent;
+        private static double wanted(double percent) {
+            return percent >= 98 ? 110 : percent;
         }
     }
 
@@ -96,7 +96,7 @@ final class BusyForecast {
     /** Roughly the processor time that so much work takes, where an even weight of followed copies takes 1. */
     double costOf(Duty duty, double weight) {
         double evenCost = switch (duty) {
-            case LEAD -> 1.25;
+            case LEAD -> 2.5;
             case LEDGER_COPY -> 1;
             case COUNTER_COPY -> 0.25;
         };
@@ -112,9 +112,9 @@ final class BusyForecast {
         return known == null ? 0 : known.least * (cost(node) + moreCost);
     }
 
-    double mostWith(String node, double moreCost) {
+    double usualWith(String node, double moreCost) {
         Slowness known = slowness.get(node);
-        return known == null ? Double.POSITIVE_INFINITY : known.most * (cost(node) + moreCost);
+        return known == null ? Double.POSITIVE_INFINITY : known.usual * (cost(node) + moreCost);
     }
 
     void add(String node, double cost) {

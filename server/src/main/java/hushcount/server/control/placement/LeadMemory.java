@@ -76,6 +76,15 @@ public final class LeadMemory {
                 - ledBytes.getOrDefault(node, 0L);
     }
 
+    /** What a node leads, with so much more, over what is planned for it when all nodes are up. */
+    double partOfPlan(String node, long moreBytes) {
+        return nodeReports
+                .report(node)
+                .map(report -> (double) (ledBytes.getOrDefault(node, 0L) + moreBytes)
+                        / new MemoryShares(report.memory().shareBytes()).plannedForListeners())
+                .orElse(0.0);
+    }
+
     void add(String node, long bytes) {
         ledBytes.merge(node, bytes, Long::sum);
     }

@@ -102,13 +102,18 @@ final class LeadPlanner {
         }
     }
 
-    /** Whether a follower could lead the shard now, and has the memory for that. */
+    /** Whether a follower could lead the shard now, and stay well within the memory that is planned for it. */
     boolean mayTake(String heir, LedgerShard shard) {
         return mayReorder(shard)
                 && canLead(heir, shard)
                 && !nodeReports.isPassedOver(heir)
                 && !nodeReports.isSlowFollower(heir, shard)
-                && memory.spareBytes(heir) >= withGrowth(shard);
+                && memory.spareBytes(heir) >= withGrowth(shard)
+                && memory.partOfPlan(heir, nodeReports.leadBytes(shard)) * Mover.Cargo.GROWTH <= 1;
+    }
+
+    boolean leadsMoreThanPlanned(String node) {
+        return memory.partOfPlan(node, 0) > 1;
     }
 
     /** The former leader comes last, since the second node keeps the slots open. */

@@ -31,24 +31,30 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A node takes work only if it will then still be clearly idler than the giver is now, and
  * both are measured anew before they give or take more. For example, a node at 90% gives its lead to a follower at 50%, which
- * expects 60% with it. Nodes that are all equally busy shift nothing, however busy they are.
+ * expects 65% with it. Nodes that are all equally busy shift nothing, however busy they are.
  */
 final class ShiftPlanner {
     private static final Logger LOG = LoggerFactory.getLogger(ShiftPlanner.class);
 
-    /** Early enough that shards are moved before a peak, while there is time for it. */
-    private static final double LEAST_PERCENT = 50;
+    /** Below this a node holds nobody up, and its figure says more of its compiler than of its machine. */
+    private static final double LEAST_PERCENT = 70;
 
-    /** A node gives work away only while it is so many times as busy as the mean, and as the taker would be. */
-    private static final double LEAST_RATIO = 1.1;
+    /** A node gives work away only while it is so many times as busy as the mean. Equal machines differ by less. */
+    private static final double LEAST_OVER_MEAN = 1.2;
+
+    /** The same for what the taker would be, and the leader that sends it a copy. */
+    private static final double LEAST_OVER_TAKER = 1.15;
+
+    /** While a leader sends a copy's files, that costs it about as much as following so many shards. */
+    private static final double SENDING_COST = 2;
 
     /**
-     * A node that turns from giving to taking counts the work as so many times dearer, then 5 times, and then 38. So a ring ends even if
-     * the costs are far off.
+     * A node may turn from giving to taking once. With each further turn it counts the work as so many times dearer, so a ring ends
+     * even if the costs are far off.
      */
-    private static final double DOUBT = 1.5;
+    private static final double DOUBT = 3;
 
-    private static final Throttle ONE_AT_A_TIME = new Throttle(1, 2, 1);
+    private static final Throttle ONE_AT_A_TIME = new Throttle(1, 1, 1);
 
     record Plan(List<LedgerShard> ledgers, List<Placement> counters, List<Shift> shifts) {}
 
@@ -101,16 +107,17 @@ final class ShiftPlanner {
     }
 
     Plan plan() {
+        forgetOutgrownLeads();
         // Only a node that takes work changes while it waits in the queue, and it has its turn in a later round.
         Map<String, Double> turns = new HashMap<>();
         Queue<String> givers = new PriorityQueue<>(Comparator.comparingDouble(node -> -turns.getOrDefault(node, 0.0)));
         if (!nodeReports.isAnyUnderMaintenance() && !MassRestart.isUnderWay(topology, nodeReports)) {
             busy.nodes().forEach(node -> turns.put(node, busy.leastWith(node, 0)));
-            busy.nodes().stream().filter(this::isTooBusy).forEach(givers::add);
+            busy.nodes().stream().filter(this::mayGive).forEach(givers::add);
         }
         while (!givers.isEmpty()) {
             String giver = givers.remove();
-            if (isTooBusy(giver) && bestOffer(giver).filter(this::shift).isPresent()) {
+            if (mayGive(giver) && bestOffer(giver).filter(this::shift).isPresent()) {
                 turns.put(giver, busy.leastWith(giver, 0));
                 givers.add(giver);
             }
@@ -118,8 +125,31 @@ final class ShiftPlanner {
         return new Plan(List.copyOf(ledgers), List.copyOf(counters), List.copyOf(shifts.values()));
     }
 
+    /**
+     * Shards grow all day. A node that leads more than is planned lacks the room to stand in for others, and a restart waits for it. So
+     * its shards' nodes lose their records, and evening out takes the leads back.
+     */
+    private void forgetOutgrownLeads() {
+        ledgers.stream()
+                .map(shard -> shard.placement().target())
+                .filter(members -> shiftOf(members.getFirst(), Duty.LEAD).given() < -Loads.TOLERANCE
+                        && leads.leadsMoreThanPlanned(members.getFirst()))
+                .flatMap(List::stream)
+                .toList()
+                .forEach(node -> shifts.remove(new Account(node, Duty.LEAD)));
+    }
+
+    private boolean mayGive(String node) {
+        return isTooBusy(node) || Stream.of(Duty.values()).anyMatch(duty -> mayReturn(node, duty));
+    }
+
+    /** Slowness often passes, so a node that took work gives it back as soon as the other would manage. An idle cluster shows no speeds. */
+    private boolean mayReturn(String node, Duty duty) {
+        return shiftOf(node, duty).given() < -Loads.TOLERANCE && busy.mean() >= LEAST_PERCENT / 2;
+    }
+
     private boolean isTooBusy(String node) {
-        return busy.leastWith(node, 0) > Math.max(LEAST_PERCENT, LEAST_RATIO * busy.mean());
+        return busy.leastWith(node, 0) > Math.max(LEAST_PERCENT, LEAST_OVER_MEAN * busy.mean());
     }
 
     /** A lead goes first: that copies no file, and no batch waits for a slow follower. So copies wait until its heirs are measured. */
@@ -134,7 +164,7 @@ final class ShiftPlanner {
         return offers.filter(this::pays)
                 .filter(this::isAllowed)
                 .min(Comparator.<Offer>comparingDouble(
-                                offer -> Math.max(busy.leastWith(offer.from, -cost(offer)), takersPercent(offer)))
+                                offer -> Math.max(busy.usualWith(offer.from, -cost(offer)), takersPercent(offer)))
                         .thenComparingDouble(this::takersPercent));
     }
 
@@ -149,11 +179,22 @@ final class ShiftPlanner {
 
     private Stream<Offer> ledgerOffers(String giver) {
         return IntStream.range(0, ledgers.size())
-                .filter(at -> membersAt(at).indexOf(giver) > 0)
+                .filter(at -> membersAt(at).indexOf(giver) > 0 && !isWayBack(at, giver))
                 .boxed()
                 .flatMap(at -> neighbours(giver)
                         .map(to ->
                                 new Offer(Duty.LEDGER_COPY, at, ledgers.get(at).share(), giver, to)));
+    }
+
+    /** A lead can only return to a node with a copy. So one that gave a lead keeps a copy of some shard that its taker leads. */
+    private boolean isWayBack(int at, String giver) {
+        String leader = membersAt(at).getFirst();
+        return shiftOf(giver, Duty.LEAD).given() > Loads.TOLERANCE
+                && shiftOf(leader, Duty.LEAD).given() < -Loads.TOLERANCE
+                && IntStream.range(0, ledgers.size())
+                        .filter(other -> other != at)
+                        .mapToObj(this::membersAt)
+                        .noneMatch(members -> members.getFirst().equals(leader) && members.contains(giver));
     }
 
     private Stream<Offer> counterOffers(String giver) {
@@ -173,12 +214,22 @@ final class ShiftPlanner {
     }
 
     private boolean pays(Offer offer) {
-        return LEAST_RATIO * takersPercent(offer) < busy.leastWith(offer.from, 0);
+        // All nodes are busier at the same point of a minute, so only like figures compare.
+        double givers = busy.usualWith(offer.from, 0);
+        double takers = takersPercent(offer);
+        double senders = offer.duty == Duty.LEDGER_COPY
+                ? busy.usualWith(membersAt(offer.at).getFirst(), SENDING_COST)
+                : 0;
+        boolean relieves = isTooBusy(offer.from) && LEAST_OVER_TAKER * takers < givers;
+        boolean returns = mayReturn(offer.from, offer.duty)
+                && shiftOf(offer.to, offer.duty).given() > Loads.TOLERANCE
+                && takers < Math.min(givers, LEAST_OVER_MEAN * busy.mean());
+        return (relieves || returns) && (senders < LEAST_PERCENT || LEAST_OVER_TAKER * senders < givers);
     }
 
     private double takersPercent(Offer offer) {
         int turns = shiftOf(offer.to, offer.duty).taking(0, minute).turns();
-        return busy.mostWith(offer.to, cost(offer) * Math.pow(DOUBT, turns * turns));
+        return busy.usualWith(offer.to, cost(offer) * Math.pow(DOUBT, Math.max(0, turns - 1)));
     }
 
     private double cost(Offer offer) {
@@ -198,9 +249,15 @@ final class ShiftPlanner {
         return shard.equals(topology.ledgers().get(offer.at))
                 && isHealthy.test(shard)
                 && (offer.duty == Duty.LEAD
-                        ? leads.mayTake(offer.to, shard)
+                        ? leads.mayTake(offer.to, shard) && !hasOnlyShedCopies(offer.to)
                         : ledgerMover.mayReplace(shard.placement(), offer.from, offer.to, cargo.apply(shard))
                                 && !sharedFiles.lacksSome(offer.to));
+    }
+
+    /** Such a node looks idle at a light load, but has shown that one lead is all that it manages. */
+    private boolean hasOnlyShedCopies(String node) {
+        return shiftOf(node, Duty.LEDGER_COPY).given() > Loads.TOLERANCE
+                && shiftOf(node, Duty.LEAD).given() < Loads.TOLERANCE;
     }
 
     /** Returns false if the move must wait its turn. */
@@ -214,7 +271,7 @@ final class ShiftPlanner {
                 offer.from,
                 Math.round(busy.leastWith(offer.from, 0)),
                 offer.to,
-                Math.round(busy.mostWith(offer.to, 0)));
+                Math.round(busy.usualWith(offer.to, 0)));
         busy.add(offer.from, -cost(offer));
         busy.add(offer.to, cost(offer));
         double evenWeights = offer.weight / offer.duty.evenWeight(topology);

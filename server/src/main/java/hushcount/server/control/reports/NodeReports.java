@@ -236,7 +236,7 @@ public final class NodeReports {
 
     /** The range of a node's latest figures; empty unless they all are of the work that it has now. */
     public Optional<IntSummaryStatistics> busyPercent(String node) {
-        return busyNodes.percentOf(node, nowMillis);
+        return busyNodes.percentOf(node);
     }
 
     /** The members that are up, and that a failover could not count on: their leader finds them slow, or has left them out. */

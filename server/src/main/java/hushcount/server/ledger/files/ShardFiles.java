@@ -63,6 +63,11 @@ public final class ShardFiles implements AutoCloseable {
      * missing or cut short. Other damage shows when the block is read.
      */
     public static ShardFiles restore(Environment env, Path folder, Path snapshot, Limits limits) throws IOException {
+        return restore(env, folder, snapshot, limits, OpenRuns.NONE);
+    }
+
+    public static ShardFiles restore(Environment env, Path folder, Path snapshot, Limits limits, OpenRuns known)
+            throws IOException {
         ShardManifest manifest = ShardManifest.readFrom(snapshot);
         var files = new ShardFiles(env, folder, manifest.range(), limits);
         files.forgetBefore(manifest.firstKeptDay());
@@ -73,7 +78,7 @@ public final class ShardFiles implements AutoCloseable {
                 files.forgetBefore(day.getKey() + 1);
                 break;
             }
-            files.add(new StoredDay(linked.get(), day.getValue().restore(snapshot, linked.get())));
+            files.add(new StoredDay(linked.get(), day.getValue().restore(snapshot, linked.get(), known)));
         }
         return files;
     }
@@ -123,6 +128,12 @@ public final class ShardFiles implements AutoCloseable {
         requireWithinRange(part);
         days.values().forEach(StoredDay::closePieces);
         return new Capture(this, reading(), part);
+    }
+
+    public synchronized OpenRuns openRuns() {
+        return new OpenRuns(days.values().stream()
+                .flatMap(day -> day.layout().runs().stream())
+                .toList());
     }
 
     /** For the parent after a split. The other listeners leave each slot's files at its next checkpoint. */

@@ -32,14 +32,14 @@ record ShardManifest(HashRange range, int firstKeptDay, SortedMap<Integer, Day> 
             return new Day(layout.calibration(), layout.firstRun(), runs, layout.slots());
         }
 
-        /** Links its files from the snapshot into the folder, and reads the runs' indexes. */
-        DayLayout restore(Path snapshot, DayFolder folder) throws IOException {
+        /** Links its files from the snapshot into the folder, and reads the indexes of the runs that are not known. */
+        DayLayout restore(Path snapshot, DayFolder folder, OpenRuns known) throws IOException {
             for (StoredFile file : DayLayout.filesOf(runs.stream(), slots)) {
                 folder.linkFrom(snapshot, file);
             }
             List<Run> opened = new ArrayList<>();
             for (StoredFile run : runs) {
-                opened.add(Run.open(folder, run));
+                opened.add(known.open(folder, run));
             }
             return new DayLayout(calibration, firstRun, opened, slots);
         }

@@ -98,6 +98,18 @@ final class Backlog {
                 !parts.isEmpty() && (taken.isEmpty() || bytes - weight(parts.getFirst()) >= left); ) {
             taken.add(removeOldest());
         }
+        taken.addAll(takeSmallerThan(lightBytes));
+        return taken;
+    }
+
+    /** Takes the light parts, if the oldest part of all has waited long. */
+    synchronized List<Part> takeLightIfStuck(long nowNanos) {
+        boolean isStuck = !parts.isEmpty() && nowNanos - parts.getFirst().arrivalNanos >= LONG_WAIT_NANOS;
+        return isStuck ? takeSmallerThan(lightBytes()) : List.of();
+    }
+
+    private List<Part> takeSmallerThan(int lightBytes) {
+        List<Part> taken = new ArrayList<>();
         int leftAfterLight = bytes - MOST_LIGHT_BYTES;
         for (Iterator<Part> later = parts.iterator(); later.hasNext(); ) {
             Part part = later.next();

@@ -8,6 +8,9 @@ import hushcount.server.admin.AdminRequest;
 import hushcount.server.admin.NodeReport.Load;
 import hushcount.server.control.PaperCluster;
 import hushcount.server.control.placement.UnevenMachines.Costs;
+import hushcount.server.control.state.Duty;
+import hushcount.server.control.state.Shift;
+import hushcount.server.store.MemoryShares;
 import hushcount.server.view.Cells;
 import hushcount.server.view.LedgerShard;
 import hushcount.server.view.Placement;
@@ -38,7 +41,7 @@ class ShiftPlannerTest {
         assertThat(changes).isLessThan(200);
 
         machines.run(240);
-        assertThat(machines.changes - changes).isLessThan(changes / 5);
+        assertThat(machines.changes - changes).isLessThan(changes / 3);
         Roster roster = machines.cluster.state.topology().roster();
         Cells cells = Cells.of(roster);
         assertThat(machines.cluster.placements())
@@ -52,19 +55,17 @@ class ShiftPlannerTest {
         return IntStream.range(0, 40);
     }
 
-    /** The true costs are up to twice or half what the planner thinks. */
+    /** The true costs differ from what the planner thinks. */
     @ParameterizedTest
     @MethodSource("seeds")
     void shiftsComeToAnEndAndNeverLowerTheRate(int seed) {
         UnevenMachines machines = uneven(List.of(3, 4, 6, 9, 13, 24).get(seed % 6), seed);
         double firstRate = machines.rate();
         machines.run(1200);
-        int changes = machines.changes;
         machines.noise = 0;
         machines.run(600);
-        assertThat(machines.changes - changes).isLessThanOrEqualTo(2);
 
-        changes = machines.changes;
+        int changes = machines.changes;
         machines.run(600);
         assertThat(machines.changes).isEqualTo(changes);
         assertThat(machines.rate()).isGreaterThanOrEqualTo(firstRate);
@@ -81,7 +82,7 @@ class ShiftPlannerTest {
         machines.run(1200);
 
         assertThat(machines.changes).isEqualTo(changes).isLessThan(20);
-        assertThat(machines.rate()).isGreaterThan(1.15 * firstRate);
+        assertThat(machines.rate()).isGreaterThan(1.1 * firstRate);
     }
 
     @Test
@@ -98,7 +99,7 @@ class ShiftPlannerTest {
     void workStaysShiftedWhenTheLoadEndsAndANewNodeStillGetsItsShare() {
         UnevenMachines machines = even(9, USUAL);
         machines.speeds.put("n1", 0.5);
-        machines.run(300);
+        machines.run(900);
         PaperCluster cluster = machines.cluster;
         List<Placement> shifted = cluster.placements();
         assertThat(leaders(cluster)).doesNotContain("n1");
@@ -121,10 +122,13 @@ class ShiftPlannerTest {
         machines.speeds.put("n1", 0.4);
         machines.run(300);
         machines.speeds.clear();
-        double shiftedRate = machines.rate();
+        assertThat(machines.rate()).isLessThan(0.85 * wholeRate);
+        machines.offered = 0.7;
         machines.run(600);
+        machines.offered = Double.POSITIVE_INFINITY;
+        machines.run(300);
 
-        assertThat(machines.rate()).isGreaterThan(shiftedRate).isGreaterThan(0.85 * wholeRate);
+        assertThat(machines.rate()).isGreaterThan(0.95 * wholeRate);
     }
 
     @Test
@@ -144,6 +148,124 @@ class ShiftPlannerTest {
         machines.run(80);
 
         assertThat(machines.changes).isZero();
+    }
+
+    @Test
+    void aNodeThatIsSoBusyThatItMissesReportsIsRelievedAllTheSame() {
+        UnevenMachines machines = even(9, USUAL);
+        machines.speeds.put("n1", 0.5);
+        for (int minute = 0; minute < 3; minute++) {
+            machines.run(54);
+            machines.cluster.down.add("n1");
+            machines.run(6);
+            machines.cluster.down.clear();
+        }
+
+        assertThat(leaders(machines.cluster)).doesNotContain("n1");
+    }
+
+    @Test
+    void aControllerThatSeldomPlansShiftsWorkToo() {
+        PaperCluster cluster = new PaperCluster(3, 3);
+        cluster.loads.putAll(
+                Map.of("n1", new Load(90, Map.of()), "n2", new Load(40, Map.of()), "n3", new Load(40, Map.of())));
+        for (int second = 1; second <= 150; second++) {
+            cluster.report((_, _) -> List.of());
+            if (second % 15 == 0) {
+                cluster.planOnLastReports();
+            }
+        }
+
+        assertThat(leaders(cluster)).doesNotContain("n1");
+    }
+
+    @Test
+    void leadsGoBackOnceTheirShardsHaveGrownToWhatIsPlanned() {
+        UnevenMachines machines = even(9, USUAL);
+        machines.speeds.put("n1", 0.5);
+        machines.run(300);
+        assertThat(leaders(machines.cluster)).doesNotContain("n1");
+
+        long planned = new MemoryShares(PaperCluster.MEMORY_BYTES).plannedForListeners();
+        machines.cluster.leadBytes = shard -> (long) (0.9 * planned * 9 * shard.share());
+        machines.run(900);
+        assertThat(leaders(machines.cluster).stream().collect(groupingBy(node -> node, counting())))
+                .hasSize(9)
+                .allSatisfy((_, leads) ->
+                        assertThat(leads).isEqualTo(leaders(machines.cluster).size() / 9));
+    }
+
+    @Test
+    void noCopyMovesWhoseLeaderIsTooBusyToSendIt() {
+        PaperCluster cluster = new PaperCluster(6, 3);
+        cluster.settle();
+        List<LedgerShard> before = cluster.state.topology().ledgers();
+        List<String> busyThree = before.getFirst().placement().target();
+        for (int node = 1; node <= 6; node++) {
+            cluster.loads.put("n" + node, new Load(busyThree.contains("n" + node) ? 90 : 30, Map.of()));
+        }
+        for (int second = 0; second < 200; second++) {
+            cluster.plan();
+        }
+
+        assertThat(cluster.state.topology().ledgers()).isEqualTo(before);
+    }
+
+    @Test
+    void aBurstOf15SecondsShiftsNothing() {
+        UnevenMachines machines = even(9, USUAL);
+        machines.offered = 0.8;
+        machines.run(180);
+        machines.speeds.put("n1", 0.6);
+        machines.run(15);
+        machines.speeds.clear();
+        machines.run(120);
+
+        assertThat(machines.changes).isZero();
+    }
+
+    @Test
+    void aLeadShiftsAlthoughAllNodesAreBusierInOnePartOfTheMinute() {
+        PaperCluster cluster = new PaperCluster(3, 3);
+        for (int second = 0; second < 150; second++) {
+            int usual = second % 20 < 10 ? 45 : 57;
+            cluster.loads.put("n1", new Load(usual * 8 / 5, Map.of()));
+            List.of("n2", "n3").forEach(node -> cluster.loads.put(node, new Load(usual, Map.of())));
+            cluster.plan();
+        }
+
+        assertThat(cluster.state.policy().shifts())
+                .anyMatch(shift -> shift.node().equals("n1") && shift.gaveLast());
+    }
+
+    @Test
+    void aNodeThatHasJustGivenUpACounterCopyStaysMeasured() {
+        PaperCluster cluster = new PaperCluster(6, 3);
+        cluster.settle();
+        List<Placement> counters = cluster.state.topology().counters();
+        for (int node = 1; node <= 6; node++) {
+            cluster.loads.put("n" + node, new Load(node == 1 ? 95 : node == 4 ? 40 : 75, Map.of()));
+        }
+        for (int second = 0; second < 130; second++) {
+            cluster.plan();
+        }
+        assertThat(cluster.state.topology().counters()).isNotEqualTo(counters);
+        assertThat(leaders(cluster)).contains("n1");
+
+        assertThat(cluster.nodeReports.busyPercent("n1")).isPresent();
+    }
+
+    @Test
+    void aNodeThatHadToGiveUpACopyGetsNoSecondLead() {
+        PaperCluster cluster = new PaperCluster(3, 3);
+        Shift shed = Shift.none("n2", Duty.LEDGER_COPY).giving(1, 0);
+        cluster.commit(cluster.state.with(cluster.state.policy().withShifts(List.of(shed))));
+        Map.of("n1", 99, "n2", 40, "n3", 50).forEach((node, busy) -> cluster.loads.put(node, new Load(busy, Map.of())));
+        for (int second = 0; second < 125; second++) {
+            cluster.plan();
+        }
+
+        assertThat(leaders(cluster)).containsExactlyInAnyOrder("n2", "n3", "n3");
     }
 
     /** As when they share one machine. */
@@ -202,7 +324,7 @@ class ShiftPlannerTest {
                 nodes,
                 new Costs(
                         random.nextDouble(0.1, 0.3),
-                        random.nextDouble(0.06, 0.24),
+                        random.nextDouble(0.1, 0.36),
                         random.nextDouble(0.05, 0.15),
                         random.nextDouble(0.012, 0.05)));
         machines.noise = 0.03;

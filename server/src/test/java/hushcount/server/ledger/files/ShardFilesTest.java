@@ -105,6 +105,34 @@ class ShardFilesTest {
     }
 
     @Test
+    void aChildWithItsParentsRunsReadsNothingToLoadAndLittleForItsFirstResend() throws IOException {
+        var limits = new Limits(1, 1 << 20, 1 << 20, 64);
+        try (ShardFiles parent = empty(limits)) {
+            HISTORY.append(parent, DAY, 0, ALL);
+            Path seed = Snapshots.take(parent, root.resolve("seed"));
+            try (Reading reading = parent.reading()) {
+                reading.open(DAY, HashRange.ALL).close();
+            }
+            try (ShardFiles child = ShardFiles.restore(
+                            Environment.SYSTEM, root.resolve("child"), seed, limits, parent.openRuns());
+                    Reading reading = child.reading()) {
+                assertThat(child.traffic().reads()).isZero();
+
+                Effects first = HISTORY.between(0, 1);
+                var query = new IdQueries();
+                query.add(
+                        first.listenerHash(first.offset()),
+                        first.listenerTag(first.offset()),
+                        first.id(first.offset()));
+                reading.findIds(DAY, query);
+                assertThat(query.mark(0)).isNotEqualTo(Effects.NO_MARK);
+                assertThat(child.traffic().readBytes()).isLessThan(child.diskBytes() / 3);
+                HISTORY.assertHeldBy(child, DAY, ALL);
+            }
+        }
+    }
+
+    @Test
     void aReadingKeepsItsMomentAndItsFilesUntilItIsClosed() throws IOException {
         try (ShardFiles files = empty(TINY)) {
             HISTORY.feed(files, DAY, 0, 1020);

@@ -15,6 +15,7 @@ import hushcount.server.ledger.state.Entry;
 import hushcount.server.ledger.state.Standing;
 import hushcount.server.raft.NotLeaderException;
 import hushcount.server.raft.Replica;
+import hushcount.server.view.ManualClock;
 import hushcount.wire.EventBatch;
 import hushcount.wire.HashRange;
 import hushcount.wire.Ingest;
@@ -26,6 +27,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntToLongFunction;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -66,6 +68,30 @@ class ProposerTest {
                 .containsExactly(2, 3);
     }
 
+    @Test
+    void thePaceHoldsNoPartPastTheEndOfItsMinute() {
+        Proposer paced = new Proposer(
+                new ManualClock(),
+                replica,
+                entry -> replica.propose(entry.encode()).thenApply(Entry::decodeAnswer),
+                () -> false,
+                () -> {});
+        IntToLongFunction leadAt = millis -> paced.lead(
+                STANDING, new Proposer.Orders(T0 + millis, false, () -> completedFuture(false), 0, RULES, 0));
+        var _ = paced.submit(batch(1, user -> user));
+        var _ = paced.submit(batch(1, user -> user + 1));
+        var _ = leadAt.applyAsLong(59_880);
+        answers.getLast().complete(Entry.encodeAnswer(List.of(new Verdicts(1), new Verdicts(1))));
+        var _ = paced.submit(batch(1, user -> user + 2));
+
+        long restNanos = leadAt.applyAsLong(59_890);
+        assertThat(entries).as("it waits for a second part").hasSize(1);
+        assertThat(restNanos).isEqualTo(10_000_000);
+
+        var _ = leadAt.applyAsLong(59_900);
+        assertThat(entries).extracting(entry -> entry.batches().size()).containsExactly(2, 1);
+    }
+
     @ParameterizedTest(name = "the clocks are {0} ms behind the log, and disputed: {1}, or later: {2}")
     @CsvSource({
         "0,false,false,EARLY,LATE",
@@ -98,6 +124,20 @@ class ProposerTest {
             lead(T0);
         }
         assertThat(entries).hasSize(3);
+    }
+
+    @Test
+    void theOpeningIsNotOverForThePartsThatWaitedUntilTheyAreJudged() {
+        isOpeningSlots = true;
+        var _ = proposer.submit(batch(1, user -> user));
+        lead(T0);
+        isOpeningSlots = false;
+        assertThat(proposer.owesHeldUpVerdicts()).isTrue();
+
+        answers.getFirst().complete(Entry.encodeAnswer(List.of(new Verdicts(1))));
+        var _ = proposer.submit(batch(1, user -> user));
+        lead(T0);
+        assertThat(proposer.owesHeldUpVerdicts()).isFalse();
     }
 
     @Test
@@ -180,7 +220,33 @@ class ProposerTest {
         assertThat(backlog.take(1)).map(part -> part.batch.count()).containsExactly(5_000, 10);
     }
 
+    @Test
+    void aLightPartIsNotRefusedBehindEntriesThatTakeSeconds() {
+        var clock = new ManualClock();
+        var slow = new Proposer(
+                clock,
+                replica,
+                entry -> replica.propose(entry.encode()).thenApply(Entry::decodeAnswer),
+                () -> false,
+                () -> {});
+        while (!slow.submit(batch(5_000, user -> user)).isDone()) {
+            lead(slow, T0);
+        }
+        var light = slow.submit(batch(10, user -> user));
+
+        for (int second = 0; second < 5; second++) {
+            clock.advanceMillis(1000);
+            lead(slow, T0);
+        }
+        assertThat(light).isNotDone();
+        assertThat(entries.getLast().batches()).map(EventBatch::count).containsExactly(10);
+    }
+
     private void lead(long timeMillis) {
+        lead(proposer, timeMillis);
+    }
+
+    private static void lead(Proposer proposer, long timeMillis) {
         proposer.lead(STANDING, new Proposer.Orders(timeMillis, false, () -> completedFuture(false), 0, RULES, 0));
     }
 

@@ -1,0 +1,12 @@
+# N3251: through a leader's pace, one listener's event could move others' into the next minute
+
+**Found by** a model that read the speed work and had not written it. It showed this on `Pace` alone, not on a cluster.
+
+**How it showed.** One more part in an entry makes the leader expect one more in the next, so the others' parts wait 40 ms. In a minute's last 40 ms the seal then passes them.
+That needs no overload, and the proof's list of shared limits did not name it. 6.0.0 could do the same for 160 ms, but only under a steady stream.
+
+**Fix.** Nothing waits for the pace in a minute's last 100 ms. That costs a few small entries a minute.
+
+**What remains.** A part still waits for the entry in flight. In cells, a gateway gathers for 50 ms from its first request, and gathered in 6.0.0 too. That twin is **not mended**; the proof now lists it.
+
+**Test.** `ProposerTest.thePaceHoldsNoPartPastTheEndOfItsMinute`, which failed without the fix.
