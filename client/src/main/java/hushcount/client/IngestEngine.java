@@ -1,5 +1,6 @@
 package hushcount.client;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import hushcount.env.Environment;
 import hushcount.env.Signal;
 import hushcount.env.Urgency;
@@ -31,6 +32,7 @@ public final class IngestEngine implements AutoCloseable {
     private final BlockPool blocks;
     private final int memoryBytes;
     private final Semaphore memory;
+    private final AtomicBoolean hasWaitedForMemory = new AtomicBoolean();
     private final Thread thread;
     private boolean stopped;
     private @Nullable IngestException failure;
@@ -85,8 +87,16 @@ public final class IngestEngine implements AutoCloseable {
         EventBuffer.Contents contents = events.contents();
         // A buffer larger than the limit goes alone.
         int charge = (int) Math.min(memoryBytes, Submission.memoryBytes(contents));
-        memory.acquire(charge);
+        if (!memory.tryAcquire(charge, 0, TimeUnit.NANOSECONDS)) {
+            hasWaitedForMemory.set(true);
+            memory.acquire(charge);
+        }
         return submit(events, contents, charge);
+    }
+
+    /** Whether a sender has had to wait for memory since the last call. */
+    boolean takeWaitForMemory() {
+        return hasWaitedForMemory.getAndSet(false) || memory.hasQueuedThreads();
     }
 
     /** Waits until all that was sent before has its verdicts, and the callbacks on them have returned. */

@@ -35,7 +35,7 @@ final class ClusterBookmark implements Bookmark, AutoCloseable {
     ClusterBookmark(Api api, String group, TopicIdentity topic) {
         this.api = api;
         this.topic = topic;
-        reader = Mark.digest(List.of(topic.kafkaCluster(), topic.name(), group));
+        reader = new ConsumerGroup(group).readerOf(topic);
     }
 
     @Override

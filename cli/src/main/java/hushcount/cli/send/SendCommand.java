@@ -98,7 +98,8 @@ public final class SendCommand implements Callable<Integer> {
     private int sendFiles() throws IOException, InterruptedException {
         List<FileSource> sources = files.stream().map(FileSource::new).toList();
         sources.forEach(FileSource::requireReadable);
-        try (HushcountClient client = connection.client().deadline(deadline).connect();
+        HushcountClient.Builder settings = connection.client().deadline(deadline);
+        try (HushcountClient client = (dryRun || sources.stream().noneMatch(FileSource::mayBeEndless) ? settings.oneOff() : settings).connect();
                 Refusals refusals = refused.open(sources)) {
             RowRules rules = rules(client, true);
             return send(destination -> sources.forEach(source -> source.sendTo(destination, rules)), client, refusals);
@@ -117,7 +118,7 @@ public final class SendCommand implements Callable<Integer> {
             throw Failure.misuse("choose --ids-from-offsets or --ids-from-content");
         }
         Kafka kafka = options.load();
-        try (HushcountClient client = connection.client().connect();
+        try (HushcountClient client = connection.client().oneOff().connect();
                 Refusals refusals = options.refusedTopic == null || dryRun
                         ? refused.open(List.of())
                         : new RefusalTopic(kafka, options.refusedTopic)) {
@@ -133,7 +134,7 @@ public final class SendCommand implements Callable<Integer> {
             Mark mark = new Mark(
                     Mark.digest(List.of(layoutOptions.meaning(), options.idsFromOffsets, options.registry != null)));
             TopicSource source =
-                    new TopicSource(kafka, connection.api(Role.INGEST), group, mark, options, records, refusals);
+                    new TopicSource(kafka, connection.api(Role.INGEST), group, mark, options, records, refusals, client::readFrom);
             try (Closeable _ =
                     options.metrics == null ? null : TopicMetrics.serve(options.metrics, totals, source, connection)) {
                 return send(source, client, refusals);

@@ -1,5 +1,7 @@
 package hushcount.server.control;
 
+import hushcount.server.control.reports.WatermarkInbox;
+import hushcount.server.control.orders.SourceWatch;
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
 import hushcount.privacy.DayPlan;
@@ -109,6 +111,7 @@ final class ControllerLeader {
     private final PlanningRounds planning;
     private final Punctuality punctuality;
     private final Outages outages = new Outages();
+    private final SourceWatch sources = new SourceWatch(outages);
     private @Nullable Double lastReleaseLagSeconds;
     private long handOverAtMillis;
     private int handOvers;
@@ -168,7 +171,7 @@ final class ControllerLeader {
         log.commit(Fencing.lift(state(), office.leases()).filter(_ -> hasHeardAllThatRun()));
         log.commit(Fencing.reinstate(state(), nodeReports).filter(_ -> hasHeardAllThatRun()));
         OptionalLong now = now();
-        log.commit(outages.mark(state(), nodeReports, now, steadyMillis()));
+        log.commit(outages.mark(state(), nodeReports, now));
         log.commit(expiry.observe(state(), lagMillis(now), steadyMillis()));
         sendMark();
         if (log.commit(Calendar.publish(state(), nodeReports)
@@ -206,6 +209,19 @@ final class ControllerLeader {
         planning.runIfDue(lagMillis(now) >= 0 ? OptionalLong.of(awaitedMillis) : OptionalLong.empty());
         if (lagMillis(now) < 0) {
             standDownIfUnderMaintenance();
+        }
+    }
+
+    /** Confirms the watermarks unless nothing may be logged now, in which case their producers try again. */
+    void watchSources(WatermarkInbox.Taken watermarks)
+            throws ExecutionException, InterruptedException, TimeoutException {
+        OptionalLong now = now();
+        if (now.isPresent()
+                && !state().progress().halted()
+                && !state().topology().roster().level().admitsRelease6()
+                && hasHeardAllThatRun()) {
+            log.commit(sources.look(state(), watermarks.heard(), now.getAsLong(), steadyMillis()));
+            watermarks.confirm();
         }
     }
 

@@ -1,5 +1,6 @@
 package hushcount.server.control;
 
+import hushcount.server.control.reports.WatermarkInbox;
 import hushcount.env.Environment;
 import hushcount.env.Urgency;
 import hushcount.formats.Json;
@@ -100,6 +101,7 @@ public final class ControllerService implements AutoCloseable {
     private final ViewBoard board = new ViewBoard();
     private final LeaseBook leases;
     private final HeartbeatInbox heartbeats = new HeartbeatInbox();
+    private final WatermarkInbox watermarks = new WatermarkInbox();
     private final BlockingQueue<Question> questions = new ArrayBlockingQueue<>(MOST_WAITING_QUESTIONS);
     private final CopiedFolders copies;
     private final RosterOffers offers;
@@ -158,6 +160,7 @@ public final class ControllerService implements AutoCloseable {
         owners = new OwnersDesk(founding.genesis().clusterId(), founding.authority());
         this.worker = new Worker(env, "controller", Urgency.RELEASE, this::step);
         peers.register(PeerMethod.REPORT, this::hear);
+        peers.register(PeerMethod.WATERMARK, request -> asLeader(_ -> watermarks.add(request)));
         peers.register(PeerMethod.WATCH_VIEW, this::watch);
         peers.registerForNamedMembers(PeerMethod.FRESH_VIEW, this::freshView);
         peers.register(PeerMethod.VOUCH, this::vouch);
@@ -473,6 +476,7 @@ public final class ControllerService implements AutoCloseable {
         leadership = null;
         rowAllowance = RowAllowance.UNKNOWN;
         heartbeats.takeAll();
+        watermarks.takeAll().close();
         for (Question question = questions.poll(); question != null; question = questions.poll()) {
             question.answer().completeExceptionally(notLeading());
         }
@@ -533,6 +537,9 @@ public final class ControllerService implements AutoCloseable {
         List<Heartbeat> heard = heartbeats.takeAll();
         offers.note(heard);
         current.step(heard);
+        try (WatermarkInbox.Taken taken = watermarks.takeAll()) {
+            current.watchSources(taken);
+        }
         ControllerState state = machine.state();
         if (state != null && !heard.isEmpty()) {
             rowAllowance = CounterRoom.allowance(state.topology(), nodeReports);

@@ -1,5 +1,7 @@
 package hushcount.server.ingest;
 
+import hushcount.server.admin.HeardWatermark;
+import hushcount.wire.Watermark;
 import hushcount.client.EventBuffer;
 import hushcount.client.IngestEngine;
 import hushcount.client.IngestException;
@@ -74,6 +76,7 @@ public final class IngestService implements AutoCloseable {
     private final ClusterView views;
     private final Peers peers;
     private final RpcHandler ledger;
+    private final RpcHandler watermarks;
     private final CellDoor door;
     private final VerdictTotals totals;
     private final Bookmarks bookmarks;
@@ -91,6 +94,7 @@ public final class IngestService implements AutoCloseable {
             ClusterView views,
             Peers peers,
             RpcHandler ledger,
+            RpcHandler watermarks,
             PrometheusRegistry registry)
             throws IOException {
         this.env = env;
@@ -98,6 +102,7 @@ public final class IngestService implements AutoCloseable {
         this.views = views;
         this.peers = peers;
         this.ledger = ledger;
+        this.watermarks = watermarks;
         door = new CellDoor(env, peers, ledger);
         // The node that took them over HTTP counts these verdicts.
         peers.register(PeerMethod.ENVELOPE, envelope -> door.handle("", envelope, _ -> {}));
@@ -216,6 +221,14 @@ public final class IngestService implements AutoCloseable {
     public CompletableFuture<byte[]> relayBatches(String secret, byte[] envelope) {
         String source = producer(secret).orElseThrow().name();
         return door.handle(source, envelope, answers -> countAnswers(source, answers));
+    }
+
+    /** Answers a {@link Watermark} from the binary port. */
+    public CompletableFuture<byte[]> passWatermark(String secret, byte[] request) {
+        HeardWatermark heard = new HeardWatermark(producer(secret).orElseThrow().name(), Watermark.decode(request));
+        return view().topology().roster().level().admitsRelease6()
+                ? CompletableFuture.completedFuture(new byte[0])
+                : watermarks.handle(heard.encode());
     }
 
     private synchronized Routes routes() {

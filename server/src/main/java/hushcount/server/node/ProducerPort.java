@@ -1,5 +1,6 @@
 package hushcount.server.node;
 
+import hushcount.wire.Watermark;
 import hushcount.env.Environment;
 import hushcount.rpc.RpcServer;
 import hushcount.server.identity.NodeConfig;
@@ -28,6 +29,7 @@ public final class ProducerPort implements AutoCloseable {
                 ingest.producer(secret).ifPresent(token -> incompatible.refused(token.name(), reason)));
         port.registerWithToken(Ingest.METHOD, ingest::ingestBatches);
         port.registerWithToken(Envelope.METHOD, ingest::relayBatches);
+        port.registerWithToken(Watermark.METHOD, ingest::passWatermark);
         port.register(Ingest.ROUTE_METHOD, ingest::routeAfter);
     }
 

@@ -153,6 +153,9 @@ public final class PeerMethod {
     /** A connector's name, answered with the bookmarks that a node keeps for it. */
     public static final int READ_BOOKMARKS = 98;
 
+    /** To the controller's leader, from level 7 on: a producer's watermark, with the name of its token. */
+    public static final int WATERMARK = 126;
+
     /** Whether a node is sound, and whether it finds the caller behind.  */
     public static final int SOUNDNESS = 119;
 

@@ -136,6 +136,7 @@ final class StagedNode implements AutoCloseable {
                 controller,
                 new FalliblePeers(),
                 this::judge,
+                _ -> CompletableFuture.completedFuture(new byte[0]),
                 registry);
         producers = new ProducerPort(config, address.host(), tls, ingest);
         api = new HttpApi(

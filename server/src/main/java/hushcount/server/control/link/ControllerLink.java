@@ -210,6 +210,10 @@ public final class ControllerLink implements ClusterView, ControllerClient, Auto
         return order(PeerMethod.STORE_CATALOGUE, catalogue);
     }
 
+    public CompletableFuture<byte[]> passWatermark(byte[] heard) {
+        return leader.watermark(heard);
+    }
+
     public CompletableFuture<JsonNode> offload(Protocol.Offload days) {
         return order(PeerMethod.OFFLOAD_DAYS, days);
     }

@@ -89,7 +89,7 @@ public record Administration(
             case AdminRequest.EndMaintenance(List<String> nodes) -> new Maintenance(state, nodeReports).end(nodes);
             case AdminRequest.ShowMaintenance() -> unchanged(new Maintenance(state, nodeReports).describe());
             case AdminRequest.AddIncident(Incident incident) -> new Incidents(state).add(incident);
-            case AdminRequest.RemoveIncident(Incident incident) -> new Incidents(state).remove(incident);
+            case AdminRequest.RemoveIncident(Incident incident) -> new Incidents(state).removeWithSources(incident, nowMillis);
             case AdminRequest.CheckImport(LocalDate from, LocalDate to) ->
                 unchanged(new Imports(state).outlook(from, to));
             case AdminRequest.ListIncidents() -> new Incidents(state).list();

@@ -1,5 +1,6 @@
 package hushcount.server.control.orders;
 
+import hushcount.server.control.state.Source;
 import hushcount.server.admin.Refusal;
 import hushcount.server.control.orders.Administration.Decision;
 import hushcount.server.control.state.ControllerState;
@@ -53,15 +54,37 @@ record Incidents(ControllerState state) {
                 REMOVE + incident.spelt());
     }
 
+    /** An operator who removes the mark of a source that stays behind says that it has gone for good, or has nothing to send. */
+    Decision removeWithSources(Incident incident, long nowMillis) {
+        Decision removal = remove(incident);
+        if (removal.action() == null || !incident.where().isEmpty()) {
+            return removal;
+        }
+        LateMinutes late = new LateMinutes(state);
+        List<Source> kept = state.sources().stream()
+                .filter(source -> source.isResting()
+                        || late.since(source.passedMillis(), nowMillis)
+                                .filter(again -> again.overlaps(incident.firstMinute(), incident.lastMinute()))
+                                .isEmpty())
+                .toList();
+        return new Decision(removal.next().withSources(kept), removal.action(), removal.answer());
+    }
+
     Decision list() {
         return new Decision(state, null, Map.of("incidents", state.schedule().incidents()));
     }
 
     /** For a loss that the cluster knows of by itself, which no limit may keep unmarked. */
     ControllerState note(Incident incident) {
+        return replace(List.of(), incident);
+    }
+
+    /** The same, for one that covers some others. */
+    ControllerState replace(List<Incident> covered, Incident incident) {
+        Stream<Incident> others = state.schedule().incidents().stream().filter(other -> !covered.contains(other));
         return state.topology().roster().level().admitsRelease5()
                 ? state
-                : become(allWith(incident), "").next();
+                : become(inOrder(Stream.concat(others, Stream.of(incident))), "").next();
     }
 
     /**
