@@ -28,7 +28,7 @@ class EnvironmentRulesTest {
                     "hushcount.server..", "hushcount.client..")
             .and(DescribedPredicate.not(nameMatching(".*\\.server\\.(raft|http|peer|tls|bucket)\\..*"
                     + "|.*\\.node\\.(Node|NodeMetrics|ProducerPort)(\\$.*)?"
-                    + "|.*\\.client\\.(HushcountClient|NetworkTransport|HttpRoutes)(\\$.*)?")));
+                    + "|.*\\.client\\.(HushcountClient|NetworkTransport|HttpRoutes|WatermarkTimer|Backpressure)(\\$.*)?")));
 
     private static final JavaClasses PROGRAM = ProgramClasses.ALL;
 

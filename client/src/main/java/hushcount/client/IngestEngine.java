@@ -87,7 +87,8 @@ public final class IngestEngine implements AutoCloseable {
         EventBuffer.Contents contents = events.contents();
         // A buffer larger than the limit goes alone.
         int charge = (int) Math.min(memoryBytes, Submission.memoryBytes(contents));
-        if (!memory.tryAcquire(charge, 0, TimeUnit.NANOSECONDS)) {
+        // Unlike acquire, tryAcquire would pass those who wait.
+        if (memory.hasQueuedThreads() || !memory.tryAcquire(charge)) {
             hasWaitedForMemory.set(true);
             memory.acquire(charge);
         }
