@@ -50,6 +50,12 @@ record ScopedCounters(CounterReader all, ChartReader charts, Editions editions) 
         return all.lookUp(topology, day, keys, minutes);
     }
 
+    /** They decide marks, which are the same for every reader, and are never shown. */
+    @Override
+    public CompletableFuture<List<List<String>>> largeGroups(Topology topology, Published day, int minute) {
+        return all.largeGroups(topology, day, minute);
+    }
+
     private void require(Map<String, String> key, DayKeys day) {
         if (!editions.allowsLookUp(key, day)) {
             Map<String, List<String>> where = editions.present().scope().where();
