@@ -59,4 +59,4 @@ H3094 is a cost that stays: one full node beside a dead one stops all events.
 - With a zone out, one full survivor would stop every shard. `DiskGuard` may count a half-written claim twice.
 - Three full nodes took 1.7 million more events after a kill of all, for no known reason.
 - An import's dry run passed half a day under `y=/m=/d=/h=` folders, before A3070's fix. A link hid a Delta log.
-- Two recoveries or rehearsals on one day share a run, and a connector reads its run only once.
+- Two recoveries or rehearsals on one day share a run.

@@ -73,8 +73,11 @@ final class TopicSource implements Source {
             kafka.partitions(consumer, options.topic());
             TopicIdentity topic = TopicIdentity.of(admin, options.topic());
             refuseCompaction(admin);
-            try (ClusterBookmark bookmark = new ClusterBookmark(api, group.name(), topic)) {
-                Run run = new Run(consumer, admin, topic, bookmark, destination);
+            try (ClusterBookmark bookmark = new ClusterBookmark(api, group.name(), topic, ClusterBookmark.runAt(api));
+                    Consumer<byte[], byte[]> prober = topic.isKnown() ? null : kafka.consumer(null)) {
+                Landmarks landmarks = new Landmarks(
+                        expected -> prober == null ? Set.of() : Landmarks.lackingIn(prober, expected));
+                Run run = new Run(consumer, admin, topic, landmarks, bookmark, destination);
                 if (records.areCommitted()) {
                     watermarks.accept(group.sourceOf(topic), backlog);
                     run.deliver();
@@ -99,12 +102,10 @@ final class TopicSource implements Source {
                         "the topic's cleanup.policy has 'compact', so Kafka may delete records before they are"
                                 + " read, and leave no trace. Set it to 'delete', or give --unique-keys if no two events share a key.");
             }
-        } catch (AuthorizationException e) {
-            Progress.note(
-                    "This login may not read the topic's settings. If the topic is compacted, records can be lost unseen.");
-        } catch (UnsupportedVersionException | InvalidRequestException e) {
-            Progress.note(
-                    "These brokers do not show the topic's settings. If the topic is compacted, records can be lost unseen.");
+        } catch (AuthorizationException | UnsupportedVersionException | InvalidRequestException e) {
+            throw new Failure(
+                    "Kafka does not show this login the topic's settings, and a compacted topic can lose records without a"
+                            + " trace. Allow it DescribeConfigs, or give --unique-keys if the topic is not compacted.");
         }
     }
 
@@ -119,12 +120,11 @@ final class TopicSource implements Source {
         private Map<TopicPartition, Long> ends;
         private int newStartsOfEnds;
 
-        Run(Consumer<byte[], byte[]> consumer, Admin admin, TopicIdentity topic, Bookmark bookmark, Destination destination) {
+        Run(Consumer<byte[], byte[]> consumer, Admin admin, TopicIdentity topic, Landmarks landmarks, Bookmark bookmark, Destination destination) {
             this.consumer = consumer;
             this.admin = admin;
             this.topic = topic;
-            String run = api.read("/v1/ingest/cluster").require().path("run").asString("");
-            offsets = new GroupOffsets(consumer, topic, positions, bookmark, run, refusals);
+            offsets = new GroupOffsets(consumer, topic, landmarks, positions, bookmark, refusals);
             reader = new TopicReader(consumer, offsets, positions, records, destination);
             ends = presentEnds();
         }
