@@ -392,6 +392,7 @@ paths:
                         first_minute: {$ref: "#/components/schemas/Time"}
                         last_minute: {$ref: "#/components/schemas/Time"}
                         where: {type: object, additionalProperties: {type: string}}
+                        unrecorded: {type: string, description: "The catalogue's field, if its condition is left out because the token has no record of that value. No value with a record is meant."}
         default: {$ref: "#/components/responses/Problem"}
   /v1/days:
     get:

@@ -1,5 +1,6 @@
 package hushcount.cli.api;
 
+import hushcount.server.catalogue.CatalogueStore;
 import hushcount.formats.input.BadInputException;
 import hushcount.formats.input.parquet.ParquetLines;
 import java.io.IOException;
@@ -39,9 +40,23 @@ public final class CatalogueUpload {
         }
         try (InputStream in = Files.newInputStream(file)) {
             String encoding = Arrays.equals(in.readNBytes(GZIP.length), GZIP) ? "gzip" : "identity";
-            JsonNode stored = operator.order(target, file, Map.of("Content-Encoding", encoding));
+            JsonNode stored = orderOnceUnplanned(operator, file, target, encoding);
             stored.path("warnings").forEach(warning -> System.err.println(warning.asString()));
             return stored;
+        }
+    }
+
+    /** The wait ends shortly before midnight at the latest. */
+    private static JsonNode orderOnceUnplanned(Api operator, Path file, String target, String encoding) throws IOException {
+        while (true) {
+            try {
+                return operator.order(target, file, Map.of("Content-Encoding", encoding));
+            } catch (Failure e) {
+                if (!String.valueOf(e.getMessage()).contains(CatalogueStore.BEING_PLANNED)) {
+                    throw e;
+                }
+                System.err.println(CatalogueStore.BEING_PLANNED + " Waiting for that.");
+            }
         }
     }
 

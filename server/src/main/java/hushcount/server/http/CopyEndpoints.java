@@ -141,7 +141,15 @@ record CopyEndpoints(Releases releases, Access access, String clusterId) {
         Map<String, Object> described = new LinkedHashMap<>();
         described.put("first_minute", Minutes.format(incident.firstMinute()));
         described.put("last_minute", Minutes.format(incident.lastMinute()));
-        described.put("where", seen.shownAmong(incident.where()));
+        Map<String, String> shown = seen.shownAmong(incident.where());
+        described.put("where", shown);
+        String item = seen.present().field();
+        if (seen.present().rows() > 0
+                && incident.where().containsKey(item)
+                && !shown.containsKey(item)
+                && seen.present().rowsOf(incident.where().get(item)).isEmpty()) {
+            described.put("unrecorded", item);
+        }
         return described;
     }
 

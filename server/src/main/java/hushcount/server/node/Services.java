@@ -188,7 +188,7 @@ public final class Services implements AutoCloseable {
                     () -> report(List.of()),
                     () -> copier.fetchedBytes() + counter.catchUpSteps(),
                     () -> ledger.isLoading() || counter.isLoading());
-            catalogue = new SharedCatalogue(files, link, disk);
+            catalogue = new SharedCatalogue(env, files, link, disk);
             soundness = new Soundness(env, peers, link, () -> report(List.of()));
             backups = new SealedBackups(
                     env,

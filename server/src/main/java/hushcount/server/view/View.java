@@ -10,6 +10,8 @@ import java.util.stream.Stream;
 
 /** One consistent picture of the cluster. It may be old, but all that it says was once true. */
 public record View(long version, Topology topology, Schedule schedule, Progress progress) {
+    private static final int LAST_MINUTES_FOR_A_PLAN = 10;
+
     /** What a rollback adds to the version. No history has as many changes. */
     public static final long ROLLBACK_LEAP = 1L << 32;
 
@@ -118,6 +120,21 @@ public record View(long version, Topology topology, Schedule schedule, Progress 
     /** It tells a rehearsal from the live cluster. A rehearsal stays halted until it gets ledgers of its own, which begin at another minute. */
     public String run() {
         return Integer.toString(topology.origin().firstMinute());
+    }
+
+    /**
+     * Whether tomorrow's plan is being made from the stored catalogue, which must then stay. From ten minutes before midnight on, a
+     * change may be what lets the plan be made at all.
+     */
+    public boolean plansWithCatalogueAt(long nowMillis) {
+        int minute = Minutes.of(nowMillis);
+        int minutesLeft = Minutes.PER_DAY - Minutes.ofDay(minute);
+        return minutesLeft <= Day.PLANNED_MINUTES_AHEAD
+                && minutesLeft > LAST_MINUTES_FOR_A_PLAN
+                && schedule.catalogue() != null
+                && !progress.halted()
+                && !schedule.days().isEmpty()
+                && schedule.days().getLast().number() <= Minutes.day(minute);
     }
 
     /** With an unbroken history, the day on which the cluster was created. */

@@ -1,5 +1,7 @@
 package hushcount.server.control.orders;
 
+import hushcount.server.control.placement.SharedFileCopies;
+import hushcount.server.catalogue.CatalogueStore;
 import hushcount.formats.Json;
 import hushcount.formats.Minutes;
 import hushcount.server.admin.AdminRequest;
@@ -143,6 +145,9 @@ public record Administration(
         if (old != null && restored != null && !restored.isAfter(old.stored())) {
             return unchanged(Map.of());
         }
+        if (restored == null && old != null && !old.file().equals(order.file()) && isBeingPlannedWithCatalogue()) {
+            throw new Refusal(503, CatalogueStore.BEING_PLANNED + " Send it again in a minute.");
+        }
         if (order.expectsNoEditions() && !state.schedule().frozenCatalogues().isEmpty()) {
             throw new Refusal(
                     409,
@@ -156,6 +161,12 @@ public record Administration(
                         ? null
                         : (restored == null ? "store" : "restore") + " the catalogue " + order.file(),
                 Map.of());
+    }
+
+    /** A catalogue that no planner has any more may be replaced, or the day would go without one. */
+    private boolean isBeingPlannedWithCatalogue() {
+        return state.view().plansWithCatalogueAt(nowMillis)
+                && !new SharedFileCopies(state, nodeReports).plannersWithCatalogue().isEmpty();
     }
 
     public Decision backUp(Genesis genesis) {
