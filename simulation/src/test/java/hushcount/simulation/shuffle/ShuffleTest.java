@@ -11,7 +11,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -126,11 +129,30 @@ class ShuffleTest {
         });
     }
 
+    @ParameterizedTest
+    @CsvSource({"18, 1","18, 0.1","18, 0.03","18, 0.01", "6, 1","6, 0.1", "6, 0.03", "6, 0.01"})
+    void slowNodesSendTheirBacklogFewTimesAfterARestartOfAll(int cellSize, double speed) {
+        run(cellSize, cluster -> {
+            AtomicLong sentBytes = new AtomicLong();
+            cluster.runUntil(179);
+            List.copyOf(cluster.nodes.keySet()).forEach(node -> cluster.fail(node, true));
+            for (int node = 0; node < NODES; node++) {
+                if (node < 3) {
+                    cluster.start(Layout.name(node), speed, peers -> new Tapped(peers, PeerMethod.ROWS, rows -> sentBytes.addAndGet(rows.length)));
+                } else {
+                    cluster.start(Layout.name(node), UnaryOperator.identity());
+                }
+            }
+            cluster.runUntil(299);
+            System.out.println("OUT " + cellSize + " " + speed + " lag " + cluster.lagSeconds(2) + " " + cluster.lagSeconds(3) + " MB " + sentBytes.get() / 1e6);
+        });
+    }
+
     @Test
     void rowsThatARelayChangesAreFetchedAnotherWay() {
         run(CELL, cluster -> {
             cluster.fail("n7", true);
-            cluster.start("n7", SpoilingRelay::new);
+            cluster.start("n7", peers -> new Tapped(peers, PeerMethod.RELAYED_ROWS, ShuffleTest::raiseLastCount));
             cluster.runUntil(65);
             assertThat(cluster.lagSeconds(0)).isLessThan(0.5);
             assertThat(cluster.logged).isNotEmpty().allMatch(line -> line.contains("on their way through n7"));
@@ -144,8 +166,14 @@ class ShuffleTest {
         });
     }
 
-    /** Raises the count of the last row that it passes on. */
-    private record SpoilingRelay(Peers peers) implements Peers {
+    private static void raiseLastCount(byte[] delivery) {
+        if (delivery[delivery.length - 1] == 1) {
+            delivery[delivery.length - 1] = 2;
+        }
+    }
+
+    /** Shows its answers of one method to the tap, which may change them. */
+    private record Tapped(Peers peers, int tappedMethod, Consumer<byte[]> tap) implements Peers {
         @Override
         public String self() {
             return peers.self();
@@ -158,13 +186,11 @@ class ShuffleTest {
 
         @Override
         public void register(int method, RpcHandler handler) {
-            RpcHandler spoiling = request -> handler.handle(request).thenApply(delivery -> {
-                if (delivery[delivery.length - 1] == 1) {
-                    delivery[delivery.length - 1] = 2;
-                }
-                return delivery;
+            RpcHandler tapped = request -> handler.handle(request).thenApply(answer -> {
+                tap.accept(answer);
+                return answer;
             });
-            peers.register(method, method == PeerMethod.RELAYED_ROWS ? spoiling : handler);
+            peers.register(method, method == tappedMethod ? tapped : handler);
         }
     }
 }

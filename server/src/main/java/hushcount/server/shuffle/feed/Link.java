@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The receiving end of all streams from one sender. While any is wanted it keeps one credit open. A sender that fails or
  * stays silent too long is <em>down</em>: it gets credits that it must spend at once, ever more rarely, until it does.
+ *
+ * <p>A new credit names all streams again, and the one that it ends may have been spent already. So no third is granted until that one
+ * is answered. A slow sender would otherwise read and send the same rows once for every stream that is added, and get ever slower.
  */
 final class Link {
     /** A first credit waits for a TLS handshake, and a starting node makes many. */
@@ -51,6 +54,9 @@ final class Link {
     private final Sender sender;
     private final Set<Stream> streams = new LinkedHashSet<>();
     private @Nullable Open open;
+    /** The credit that the open one has ended, until it is answered. */
+    private @Nullable Open ended;
+
     private boolean up = true;
     private int graceMillis = CONNECTING_MILLIS;
     private int quietMillis = SHORTEST_QUIET_MILLIS;
@@ -101,14 +107,18 @@ final class Link {
     }
 
     long dueAt() {
-        return Math.min(creditAt, downAt);
+        return awaitsEndedCredit() ? downAt : Math.min(creditAt, downAt);
+    }
+
+    private boolean awaitsEndedCredit() {
+        return up && open != null && ended != null;
     }
 
     void step(long now) {
         if (now >= downAt) {
             fail(now);
         }
-        if (now >= creditAt) {
+        if (now >= creditAt && !awaitsEndedCredit()) {
             creditAt = FeedThread.NEVER;
             if (!up || !streams.isEmpty()) {
                 grant(now);
@@ -123,6 +133,7 @@ final class Link {
             // An open credit ends with this one, so its answer is due at once.
             downAt = Math.min(downAt, (open == null ? granted.dueAt() : now) + graceMillis);
         }
+        ended = open;
         open = granted;
         List<Ask> asks = granted.streams().stream().map(stream -> stream.ask).toList();
         var _ = sender.grant(new Credit(owner.name(), quiet, owner.rescue().getAsLong(), granted.streamBytes(), asks))
@@ -134,6 +145,7 @@ final class Link {
         long now = owner.thread().now();
         boolean newest = granted == open;
         open = newest ? null : open;
+        ended = granted == ended ? null : ended;
         if (delivery == null) {
             if (newest) {
                 fail(now + retryMillis);

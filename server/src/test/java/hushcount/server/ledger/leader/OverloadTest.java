@@ -169,6 +169,42 @@ class OverloadTest {
         assertThat(hasNeededRelief).isTrue();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 4})
+    void soDoesOneWhoseProducersEachWaitForTheirLastSlowAnswer(int producers) {
+        for (int request = 0; request < 40; request++) {
+            assertThat(hasNeededRelief && request < 30).isFalse();
+            for (int producer = 0; producer < producers; producer++) {
+                var _ = proposer.submit(BATCHES.getFirst());
+            }
+            run(0.9, 0, 0);
+            judge(1e6);
+            run(0.02, 0, 0);
+        }
+
+        assertThat(hasNeededRelief).isTrue();
+        assertThat(proposer.staysSlow()).isTrue();
+        assertThat(proposer.isStrained()).isTrue();
+
+        run(4, 5, 1);
+        assertThat(proposer.staysSlow()).isFalse();
+    }
+
+    /** Producers that were refused pause, and a slot may be opened anew at any time. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+    void noBriefRespiteMakesASlowLeaderPassForSound(long seed) {
+        var respites = new SplittableRandom(seed);
+        for (int round = 0; round < 8; round++) {
+            run(respites.nextInt(6, 12), 0.5, 3);
+            isOpeningSlots = respites.nextBoolean();
+            run(respites.nextDouble(0.3, 1), 100, respites.nextBoolean() ? 0 : 0.1);
+            isOpeningSlots = false;
+        }
+
+        assertThat(hasNeededRelief).isTrue();
+    }
+
     @Test
     void aSmallShardWithLittleToDoCallsForAnotherAtOnce() {
         isLarge = false;
