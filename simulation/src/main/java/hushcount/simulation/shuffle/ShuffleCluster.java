@@ -148,11 +148,7 @@ public final class ShuffleCluster {
 
     /** Its counters begin at the first minute. */
     void start(String node, UnaryOperator<Peers> wrapper) {
-        start(node, 1, wrapper);
-    }
-
-    void start(String node, double speed, UnaryOperator<Peers> wrapper) {
-        SimulatedProcess process = new SimulatedProcess(scheduler, new Machine(node, 1, speed, Costs.SMALL_MACHINE));
+        SimulatedProcess process = new SimulatedProcess(scheduler, new Machine(node, 1, 1, Costs.SMALL_MACHINE));
         Endpoint endpoint = network.attach(process);
         Map<Integer, StandInLedger> held = new HashMap<>();
         ledgers.stream()

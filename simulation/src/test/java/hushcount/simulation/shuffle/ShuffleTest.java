@@ -12,7 +12,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
+import java.util.function.Function;
+import hushcount.env.Environment;
 import java.util.function.UnaryOperator;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -129,23 +130,12 @@ class ShuffleTest {
         });
     }
 
+    /** Late rows are asked of all three copies, so each is sent about three times. */
     @ParameterizedTest
-    @CsvSource({"18, 1","18, 0.1","18, 0.03","18, 0.01", "6, 1","6, 0.1", "6, 0.03", "6, 0.01"})
-    void slowNodesSendTheirBacklogFewTimesAfterARestartOfAll(int cellSize, double speed) {
-        run(cellSize, cluster -> {
-            AtomicLong sentBytes = new AtomicLong();
-            cluster.runUntil(179);
-            List.copyOf(cluster.nodes.keySet()).forEach(node -> cluster.fail(node, true));
-            for (int node = 0; node < NODES; node++) {
-                if (node < 3) {
-                    cluster.start(Layout.name(node), speed, peers -> new Tapped(peers, PeerMethod.ROWS, rows -> sentBytes.addAndGet(rows.length)));
-                } else {
-                    cluster.start(Layout.name(node), UnaryOperator.identity());
-                }
-            }
-            cluster.runUntil(299);
-            System.out.println("OUT " + cellSize + " " + speed + " lag " + cluster.lagSeconds(2) + " " + cluster.lagSeconds(3) + " MB " + sentBytes.get() / 1e6);
-        });
+    @CsvSource({"18, 4000", "6, 2000"})
+    void slowNodesSendNoRowOverAndOverAfterARestartOfAll(int cellSize, int bytesAMilli) {
+        assertThat(bytesSentByATripleAfterARestart(cellSize, bytesAMilli))
+                .isLessThan(4 * bytesSentByATripleAfterARestart(cellSize, 100_000));
     }
 
     @Test
@@ -166,14 +156,15 @@ class ShuffleTest {
         });
     }
 
-    private static void raiseLastCount(byte[] delivery) {
+    private static CompletableFuture<byte[]> raiseLastCount(byte[] delivery) {
         if (delivery[delivery.length - 1] == 1) {
             delivery[delivery.length - 1] = 2;
         }
+        return CompletableFuture.completedFuture(delivery);
     }
 
-    /** Shows its answers of one method to the tap, which may change them. */
-    private record Tapped(Peers peers, int tappedMethod, Consumer<byte[]> tap) implements Peers {
+    /** Its answers of one method pass through the tap. */
+    private record Tapped(Peers peers, int tappedMethod, Function<byte[], CompletableFuture<byte[]>> tap) implements Peers {
         @Override
         public String self() {
             return peers.self();
@@ -186,10 +177,7 @@ class ShuffleTest {
 
         @Override
         public void register(int method, RpcHandler handler) {
-            RpcHandler tapped = request -> handler.handle(request).thenApply(answer -> {
-                tap.accept(answer);
-                return answer;
-            });
+            RpcHandler tapped = request -> handler.handle(request).thenCompose(tap);
             peers.register(method, method == tappedMethod ? tapped : handler);
         }
     }
