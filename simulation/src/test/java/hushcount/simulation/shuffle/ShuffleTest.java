@@ -9,13 +9,13 @@ import hushcount.simulation.shuffle.ShuffleCluster.Shape;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import hushcount.env.Environment;
 import java.util.function.UnaryOperator;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -146,6 +146,31 @@ class ShuffleTest {
             cluster.runUntil(65);
             assertThat(cluster.lagSeconds(0)).isLessThan(0.5);
             assertThat(cluster.logged).isNotEmpty().allMatch(line -> line.contains("on their way through n7"));
+        });
+    }
+
+    private static long bytesSentByATripleAfterARestart(int cellSize, int bytesAMilli) {
+        return ShuffleCluster.run(new Shape(NODES, cellSize, RATE), cluster -> {
+            AtomicLong sentBytes = new AtomicLong();
+            cluster.runUntil(160);
+            List.copyOf(cluster.nodes.keySet()).forEach(node -> cluster.fail(node, true));
+            for (int node = 0; node < NODES; node++) {
+                String name = Layout.name(node);
+                AtomicLong freeAtNanos = new AtomicLong(Long.MIN_VALUE);
+                Function<byte[], CompletableFuture<byte[]>> oneByOne = rows -> {
+                    Environment env = Objects.requireNonNull(cluster.nodes.get(name)).process;
+                    sentBytes.addAndGet(rows.length);
+                    freeAtNanos.set(Math.max(freeAtNanos.get(), env.nanoTime()) + rows.length * 1_000_000L / bytesAMilli);
+                    var sent = new CompletableFuture<byte[]>();
+                    env.schedule(Duration.ofNanos(freeAtNanos.get() - env.nanoTime()), () -> sent.complete(rows));
+                    return sent;
+                };
+                cluster.start(name, node < 3 ? peers -> new Tapped(peers, PeerMethod.ROWS, oneByOne) : UnaryOperator.identity());
+                cluster.runUntil(161 + node);
+            }
+            cluster.runUntil(245);
+            assertThat(cluster.lagSeconds(3)).isLessThan(1);
+            return sentBytes.get();
         });
     }
 
