@@ -12,6 +12,7 @@ import hushcount.server.ledger.Fixtures.Event;
 import hushcount.server.ledger.state.DayRules;
 import hushcount.server.ledger.state.Entry;
 import hushcount.server.ledger.state.Standing;
+import hushcount.server.raft.BusyException;
 import hushcount.server.raft.Replica;
 import hushcount.server.view.ManualClock;
 import hushcount.wire.EventBatch;
@@ -188,6 +189,19 @@ class OverloadTest {
 
         run(4, 5, 1);
         assertThat(proposer.staysSlow()).isFalse();
+    }
+
+    @Test
+    void aFailedHandOverDoesNotStartTheHalfMinuteAnew() {
+        run(35, 0, 0.1);
+        for (int tick = 0; tick < 8 * TICKS_A_SECOND; tick++) {
+            while (!withJudge.isEmpty()) {
+                withJudge.removeFirst().verdicts().completeExceptionally(new BusyException(1));
+            }
+            run(1.0 / TICKS_A_SECOND, 0, 0.5);
+        }
+
+        assertThat(proposer.staysSlow()).isTrue();
     }
 
     /** Producers that were refused pause, and a slot may be opened anew at any time. */
