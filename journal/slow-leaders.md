@@ -24,3 +24,8 @@ After 5 s the node takes no further lead. After 30 s it asks its followers, and 
 
 Against it: in the overload's first minute, the three servers that refused most had just been given a second lead. Relief can do that too.
 So relief is the rule for a leader that holds verdicts up, within 30 s and whatever the cause. Shifts even out processors over minutes.
+
+## On 258 servers
+
+**The question, written before the run.** With this rule and [one credit at a time](bugs/H3253.md), does one slow server still hold 258 to a third of their rate, and do they recover from a kill of all while the load goes on? Do slow followers now hold the rate down instead?
+Both faults showed only at that size, on machines whose hosts take uneven shares. Cells begin there, and the recount's traffic grows with their number. The load and faults are those of [the earlier run](scale-7.md#258-servers).

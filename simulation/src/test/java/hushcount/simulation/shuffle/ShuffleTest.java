@@ -2,6 +2,7 @@ package hushcount.simulation.shuffle;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.env.Environment;
 import hushcount.rpc.RpcHandler;
 import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
@@ -14,7 +15,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
-import hushcount.env.Environment;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -160,12 +160,15 @@ class ShuffleTest {
                 Function<byte[], CompletableFuture<byte[]>> oneByOne = rows -> {
                     Environment env = Objects.requireNonNull(cluster.nodes.get(name)).process;
                     sentBytes.addAndGet(rows.length);
-                    freeAtNanos.set(Math.max(freeAtNanos.get(), env.nanoTime()) + rows.length * 1_000_000L / bytesAMilli);
+                    freeAtNanos.set(
+                            Math.max(freeAtNanos.get(), env.nanoTime()) + rows.length * 1_000_000L / bytesAMilli);
                     var sent = new CompletableFuture<byte[]>();
                     env.schedule(Duration.ofNanos(freeAtNanos.get() - env.nanoTime()), () -> sent.complete(rows));
                     return sent;
                 };
-                cluster.start(name, node < 3 ? peers -> new Tapped(peers, PeerMethod.ROWS, oneByOne) : UnaryOperator.identity());
+                cluster.start(
+                        name,
+                        node < 3 ? peers -> new Tapped(peers, PeerMethod.ROWS, oneByOne) : UnaryOperator.identity());
                 cluster.runUntil(161 + node);
             }
             cluster.runUntil(245);
@@ -189,7 +192,8 @@ class ShuffleTest {
     }
 
     /** Its answers of one method pass through the tap. */
-    private record Tapped(Peers peers, int tappedMethod, Function<byte[], CompletableFuture<byte[]>> tap) implements Peers {
+    private record Tapped(Peers peers, int tappedMethod, Function<byte[], CompletableFuture<byte[]>> tap)
+            implements Peers {
         @Override
         public String self() {
             return peers.self();

@@ -117,7 +117,10 @@ public record CounterPlanner(ControllerState state, NodeReports nodeReports, Nod
                 cargo,
                 pool.forecast()::staysShortOfMemory,
                 (from, to) -> leads.spareBytes(to) >= cargo.needed().memoryBytes()
-                        || nodeReports.report(from).filter(report -> report.memory().critical()).isPresent());
+                        || nodeReports
+                                .report(from)
+                                .filter(report -> report.memory().critical())
+                                .isPresent());
     }
 
     /** A release needs two copies, so one that is behind on a slow node would hold it up as soon as another is lost. */

@@ -302,8 +302,10 @@ public final class LeaderFitness {
             Promise latest = returned;
             boolean hasJustTakenOne =
                     latest.shard != 0 && latest.shard != shard && now - latest.atNanos < RETURN_GAP.toNanos();
-            // Without leads every node is at ease, and one that is full even so would hold all up for another half minute.
-            boolean isStillSlow = now - relievedNanos < FULL_REST.toNanos() && !load.get().hasProcessorForALead();
+            // Without leads every node is at ease, and one that is full even so would hold all up for another half
+            // minute.
+            boolean isStillSlow =
+                    now - relievedNanos < FULL_REST.toNanos() && !load.get().hasProcessorForALead();
             return (rested && !hasJustTakenOne && !isStillSlow) || terms.urgent;
         }
         Promise last = promised;

@@ -454,7 +454,8 @@ public final class RatisRun implements MachineDriver.Run {
     /** Ratis lets no entry in meanwhile, and has the successor stand once it has the whole log. A slow link needs seconds for that. */
     private void transferTo(String node, Duration forElection) throws IOException {
         Duration forLog = followers.timeToLog(node, log.getNextIndex() - 1);
-        Duration timeout = forElection.plus(Collections.min(List.of(forLog, link.tuning().patience())));
+        Duration timeout =
+                forElection.plus(Collections.min(List.of(forLog, link.tuning().patience())));
         change.overtake(() -> server.transferLeadership(new TransferLeadershipRequest(
                 adminId, division.getId(), link.ratisId(), 0, RaftPeerId.valueOf(node), timeout.toMillis())));
     }

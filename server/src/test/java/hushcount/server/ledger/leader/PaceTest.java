@@ -27,7 +27,9 @@ class PaceTest {
         }
         assertThat(send(0, 5)).isEqualTo(GAP_NANOS);
         assertThat(send(GAP_NANOS, 1)).isEqualTo(2 * GAP_NANOS);
-        assertThat(pace.nanosUntilNext(2 * GAP_NANOS, 5, 2 * GAP_NANOS)).as("after one vain wait").isZero();
+        assertThat(pace.nanosUntilNext(2 * GAP_NANOS, 5, 2 * GAP_NANOS))
+                .as("after one vain wait")
+                .isZero();
     }
 
     @Test

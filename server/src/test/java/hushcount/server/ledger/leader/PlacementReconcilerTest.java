@@ -123,10 +123,12 @@ class PlacementReconcilerTest {
         c.relieved();
         clock.nanos = Duration.ofMinutes(1).toNanos();
         loads.put("c", new LeadLoad(0, 3, 0.75));
-        assertThat(a.isFit("c", 1, 100, LeaderFitness.REST_BEFORE_RETURN).join()).isFalse();
+        assertThat(a.isFit("c", 1, 100, LeaderFitness.REST_BEFORE_RETURN).join())
+                .isFalse();
 
         loads.put("c", new LeadLoad(0, 3, 0.5));
-        assertThat(a.isFit("c", 1, 100, LeaderFitness.REST_BEFORE_RETURN).join()).isTrue();
+        assertThat(a.isFit("c", 1, 100, LeaderFitness.REST_BEFORE_RETURN).join())
+                .isTrue();
     }
 
     @Test

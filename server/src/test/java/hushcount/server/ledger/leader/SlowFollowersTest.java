@@ -173,7 +173,7 @@ class SlowFollowersTest {
                                         "slow", new FollowerLag(doneBytes, loggedBytes - doneBytes),
                                         "prompt", new FollowerLag(loggedBytes, 0)),
                         placement,
-mayBeReplaced);
+                        mayBeReplaced);
             }
             if (followers.admit(BATCH_BYTES)) {
                 admitted++;
