@@ -1,10 +1,9 @@
 package hushcount.client;
 
-import java.util.Optional;
-import hushcount.wire.Watermark;
 import hushcount.env.Environment;
 import hushcount.rpc.TrustedCertificates;
 import hushcount.wire.Verdicts;
+import hushcount.wire.Watermark;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -12,6 +11,7 @@ import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLContext;

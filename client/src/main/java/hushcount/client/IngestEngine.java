@@ -1,6 +1,5 @@
 package hushcount.client;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import hushcount.env.Environment;
 import hushcount.env.Signal;
 import hushcount.env.Urgency;
@@ -13,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**

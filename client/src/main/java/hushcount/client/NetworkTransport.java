@@ -1,6 +1,5 @@
 package hushcount.client;
 
-import hushcount.wire.Watermark;
 import hushcount.rpc.RpcConnection;
 import hushcount.rpc.RpcException;
 import hushcount.wire.ByteWriter;
@@ -10,6 +9,7 @@ import hushcount.wire.Ingest;
 import hushcount.wire.Payload;
 import hushcount.wire.RouteTable;
 import hushcount.wire.RouteTable.Node;
+import hushcount.wire.Watermark;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;

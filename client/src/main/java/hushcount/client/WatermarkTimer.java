@@ -85,7 +85,7 @@ final class WatermarkTimer {
                 wasHeard = true;
                 return true;
             } catch (ExecutionException e) {
-                LOG.log(System.Logger.Level.DEBUG, "A watermark was not taken: " + RpcException.describe(e.getCause()));
+                LOG.log(System.Logger.Level.DEBUG, "A watermark was not taken: " + RpcException.describe(e));
             }
         }
         return false;

@@ -1,9 +1,9 @@
 package hushcount.privacy.estimate;
 
-import java.util.stream.Stream;
 import hushcount.privacy.Delays;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * What the published {@link Delays} of everyone or of one group say of a period. All figures are in sampled events.
@@ -15,7 +15,8 @@ import java.util.List;
  *     noise does not hide the usual delays.
  * @param backlogOut the same for those that moved out
  */
-public record DelayedEvents(Noisy counted, Noisy movedIn, Noisy movedOut, Noisy backlogIn, Noisy backlogOut, SampleWeights weights) {
+public record DelayedEvents(
+        Noisy counted, Noisy movedIn, Noisy movedOut, Noisy backlogIn, Noisy backlogOut, SampleWeights weights) {
     /** Events are many from this share of the period's on. That is three minutes of an hour. */
     private static final double MANY = 0.05;
 
@@ -111,7 +112,8 @@ public record DelayedEvents(Noisy counted, Noisy movedIn, Noisy movedOut, Noisy 
                 movedIn.plus(other.movedIn),
                 movedOut.plus(other.movedOut),
                 backlogIn.plus(other.backlogIn),
-                backlogOut.plus(other.backlogOut), weights.plus(other.weights));
+                backlogOut.plus(other.backlogOut),
+                weights.plus(other.weights));
     }
 
     /** Whether many events moved into the period or out of it, beyond what noise explains. */
@@ -143,7 +145,8 @@ public record DelayedEvents(Noisy counted, Noisy movedIn, Noisy movedOut, Noisy 
     }
 
     private DelayedEvents withBacklogs() {
-        return new DelayedEvents(counted, movedIn.plus(backlogIn), movedOut.plus(backlogOut), Noisy.ZERO, Noisy.ZERO, weights);
+        return new DelayedEvents(
+                counted, movedIn.plus(backlogIn), movedOut.plus(backlogOut), Noisy.ZERO, Noisy.ZERO, weights);
     }
 
     private boolean hasMany() {

@@ -73,7 +73,8 @@ public record SampleWeights(Volume period, List<Crossing> in, List<Crossing> out
             return 1;
         }
         double ratio = Math.max(0, events.value()) / expected;
-        double variance = (events.variance() + sampled.times(ratio * eventsPerSampled).variance()) / (expected * expected);
+        double variance =
+                (events.variance() + sampled.times(ratio * eventsPerSampled).variance()) / (expected * expected);
         // A moved event stands at least for itself.
         return Math.max(1 / eventsPerSampled, 1 + (ratio - 1) / (1 + variance));
     }

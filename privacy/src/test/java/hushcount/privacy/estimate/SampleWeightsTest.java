@@ -2,11 +2,11 @@ package hushcount.privacy.estimate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Arrays;
 import hushcount.privacy.DelaySample;
 import hushcount.privacy.estimate.DelayedEvents.Noisy;
 import hushcount.privacy.estimate.SampleWeights.Crossing;
 import hushcount.privacy.estimate.SampleWeights.Volume;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -24,9 +24,8 @@ class SampleWeightsTest {
     private void listen(int mostPlays, double listeners) {
         for (int listener = 0; listener < DRAWN_LISTENERS; listener++) {
             long hash = random.nextLong();
-            int[] steps = random.ints(random.nextInt(1, mostPlays), 0, STEPS)
-                    .sorted()
-                    .toArray();
+            int[] steps =
+                    random.ints(random.nextInt(1, mostPlays), 0, STEPS).sorted().toArray();
             for (int play = 0; play < steps.length; play++) {
                 events[steps[play]] += listeners / DRAWN_LISTENERS;
                 boolean takes = DelaySample.takes(1000L * play, 1000L * (play + 1), hash);
