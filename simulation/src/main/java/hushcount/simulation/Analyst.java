@@ -1,7 +1,5 @@
 package hushcount.simulation;
 
-import hushcount.server.view.Schedule;
-import java.util.Optional;
 import hushcount.formats.Minutes;
 import hushcount.formats.output.RowFormat;
 import hushcount.privacy.KeyCodec;
@@ -10,6 +8,7 @@ import hushcount.server.read.PrivacyReport;
 import hushcount.server.read.release.Release;
 import hushcount.server.read.row.Table;
 import hushcount.server.view.Placement;
+import hushcount.server.view.Schedule;
 import hushcount.server.view.Topology;
 import hushcount.server.view.View;
 import java.io.IOException;
@@ -22,6 +21,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
@@ -183,7 +183,9 @@ final class Analyst {
     private Answer ask(Question question) {
         Read read = cluster.any().ask(api -> {
             Release release = api.releases().at(question.minute());
-            return new Read(read(question, release, question.ask(api, release)), release.view().schedule());
+            return new Read(
+                    read(question, release, question.ask(api, release)),
+                    release.view().schedule());
         });
         Answer answer = read.answer();
         takeMarksOut(question, answer, read.schedule());

@@ -39,7 +39,8 @@ final class IncompleteMarks {
 
     private static boolean hasPassed(List<Incident> earlier, List<Incident> later) {
         List<Incident> gone = earlier.stream()
-                .filter(old -> later.stream().noneMatch(kept -> kept.spanning(old).equals(kept)))
+                .filter(old ->
+                        later.stream().noneMatch(kept -> kept.spanning(old).equals(kept)))
                 .toList();
         return !gone.isEmpty()
                 && gone.stream().allMatch(old -> old.lastMinute() - old.firstMinute() >= PASSING_MINUTES);

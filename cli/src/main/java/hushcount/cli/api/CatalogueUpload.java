@@ -1,8 +1,8 @@
 package hushcount.cli.api;
 
-import hushcount.server.catalogue.CatalogueStore;
 import hushcount.formats.input.BadInputException;
 import hushcount.formats.input.parquet.ParquetLines;
+import hushcount.server.catalogue.CatalogueStore;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -47,7 +47,8 @@ public final class CatalogueUpload {
     }
 
     /** The wait ends shortly before midnight at the latest. */
-    private static JsonNode orderOnceUnplanned(Api operator, Path file, String target, String encoding) throws IOException {
+    private static JsonNode orderOnceUnplanned(Api operator, Path file, String target, String encoding)
+            throws IOException {
         while (true) {
             try {
                 return operator.order(target, file, Map.of("Content-Encoding", encoding));

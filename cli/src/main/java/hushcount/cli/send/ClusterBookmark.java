@@ -1,6 +1,5 @@
 package hushcount.cli.send;
 
-import hushcount.wire.Greeting;
 import hushcount.cli.api.Api;
 import hushcount.cli.api.Deadline;
 import hushcount.cli.api.Failure;
@@ -8,6 +7,7 @@ import hushcount.formats.Json;
 import hushcount.server.ingest.Bookmarks;
 import hushcount.server.ingest.Bookmarks.Place;
 import hushcount.server.ingest.Bookmarks.Places;
+import hushcount.wire.Greeting;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;

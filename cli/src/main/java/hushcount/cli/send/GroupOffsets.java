@@ -1,6 +1,5 @@
 package hushcount.cli.send;
 
-import org.apache.kafka.clients.consumer.ConsumerRecords;
 import hushcount.cli.api.Failure;
 import hushcount.cli.kafka.Kafka;
 import java.io.IOException;
@@ -17,6 +16,7 @@ import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.CommitFailedException;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
@@ -123,8 +123,10 @@ final class GroupOffsets implements ConsumerRebalanceListener {
             startOver(committed.get(Provenance.EARLIER_TOPIC).keySet());
         }
         if (!topic.isKnown()) {
-            committed.getOrDefault(Provenance.TRUSTED, Map.of()).forEach((partition, offset) ->
-                    Mark.landmarkOf(offset, topic).ifPresent(landmark -> landmarks.trust(partition, landmark)));
+            committed
+                    .getOrDefault(Provenance.TRUSTED, Map.of())
+                    .forEach((partition, offset) ->
+                            Mark.landmarkOf(offset, topic).ifPresent(landmark -> landmarks.trust(partition, landmark)));
             startOverWhereReplaced();
         }
         consumer.resume(Set.copyOf(unchecked));
@@ -210,8 +212,8 @@ final class GroupOffsets implements ConsumerRebalanceListener {
         Map<TopicPartition, OffsetAndMetadata> committed = new HashMap<>(consumer.committed(partitions));
         committed
                 .values()
-                .removeIf(offset ->
-                        offset == null || Provenance.of(offset, topic, bookmark.run(), Optional.empty()) != Provenance.TRUSTED);
+                .removeIf(offset -> offset == null
+                        || Provenance.of(offset, topic, bookmark.run(), Optional.empty()) != Provenance.TRUSTED);
         return committed;
     }
 
@@ -377,7 +379,8 @@ final class GroupOffsets implements ConsumerRebalanceListener {
 
     private void commit(Map<TopicPartition, OffsetAndMetadata> offsets) {
         Map<TopicPartition, OffsetAndMetadata> marked = new HashMap<>(offsets);
-        marked.replaceAll((partition, offset) -> Mark.signed(offset, Mark.Signature.of(topic, bookmark.run()), landmarks.of(partition)));
+        marked.replaceAll((partition, offset) ->
+                Mark.signed(offset, Mark.Signature.of(topic, bookmark.run()), landmarks.of(partition)));
         consumer.commitSync(marked, COMMIT_PATIENCE);
         bookmark.note(offsets);
     }

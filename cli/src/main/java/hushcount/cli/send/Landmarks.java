@@ -1,6 +1,5 @@
 package hushcount.cli.send;
 
-import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Collection;
@@ -15,6 +14,7 @@ import java.util.zip.CRC32C;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
 
@@ -28,7 +28,8 @@ final class Landmarks {
     record Landmark(long offset, long checksum) {
         static Landmark of(ConsumerRecord<byte[], byte[]> record) {
             CRC32C sum = new CRC32C();
-            sum.update(ByteBuffer.allocate(Long.BYTES).putLong(record.timestamp()).array());
+            sum.update(
+                    ByteBuffer.allocate(Long.BYTES).putLong(record.timestamp()).array());
             sum.update(Objects.requireNonNullElse(record.value(), new byte[0]));
             return new Landmark(record.offset(), sum.getValue());
         }

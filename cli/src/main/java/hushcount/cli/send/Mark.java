@@ -45,9 +45,16 @@ record Mark(String options) {
 
     /** The offset must be {@link #plain} or {@link #held}. */
     static OffsetAndMetadata signed(OffsetAndMetadata marked, Signature by, Optional<Landmark> landmark) {
-        String seen = landmark.map(one -> " seen=" + one.offset() + ":" + one.checksum()).orElse("");
+        String seen = landmark.map(one -> " seen=" + one.offset() + ":" + one.checksum())
+                .orElse("");
         String metadata = "%s kafka=%s topic=%s run=%s%s%s"
-                .formatted(NAME, by.kafka, by.topicId, by.run, seen, marked.metadata().substring(NAME.length()));
+                .formatted(
+                        NAME,
+                        by.kafka,
+                        by.topicId,
+                        by.run,
+                        seen,
+                        marked.metadata().substring(NAME.length()));
         return new OffsetAndMetadata(marked.offset(), marked.leaderEpoch(), metadata);
     }
 

@@ -99,7 +99,10 @@ public final class SendCommand implements Callable<Integer> {
         List<FileSource> sources = files.stream().map(FileSource::new).toList();
         sources.forEach(FileSource::requireReadable);
         HushcountClient.Builder settings = connection.client().deadline(deadline);
-        try (HushcountClient client = (dryRun || sources.stream().noneMatch(FileSource::mayBeEndless) ? settings.oneOff() : settings).connect();
+        try (HushcountClient client = (dryRun || sources.stream().noneMatch(FileSource::mayBeEndless)
+                                ? settings.oneOff()
+                                : settings)
+                        .connect();
                 Refusals refusals = refused.open(sources)) {
             RowRules rules = rules(client, true);
             return send(destination -> sources.forEach(source -> source.sendTo(destination, rules)), client, refusals);
@@ -131,8 +134,8 @@ public final class SendCommand implements Callable<Integer> {
                     !dryRun);
             Mark mark = new Mark(
                     Mark.digest(List.of(layoutOptions.meaning(), options.idsFromOffsets, options.registry != null)));
-            TopicSource source =
-                    new TopicSource(kafka, connection.api(Role.INGEST), group, mark, options, records, refusals, client::readFrom);
+            TopicSource source = new TopicSource(
+                    kafka, connection.api(Role.INGEST), group, mark, options, records, refusals, client::readFrom);
             try (Closeable _ =
                     options.metrics == null ? null : TopicMetrics.serve(options.metrics, totals, source, connection)) {
                 return send(source, client, refusals);

@@ -1,14 +1,10 @@
 package hushcount.cli.send;
 
-import hushcount.client.Backlog;
-import java.util.function.BiConsumer;
-import org.apache.kafka.clients.admin.OffsetSpec;
-import java.util.stream.Collectors;
-import java.util.concurrent.CompletableFuture;
 import hushcount.cli.api.Api;
 import hushcount.cli.api.Deadline;
 import hushcount.cli.api.Failure;
 import hushcount.cli.kafka.Kafka;
+import hushcount.client.Backlog;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
@@ -17,8 +13,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
@@ -75,8 +75,8 @@ final class TopicSource implements Source {
             refuseCompaction(admin);
             try (ClusterBookmark bookmark = new ClusterBookmark(api, group.name(), topic, ClusterBookmark.runAt(api));
                     Consumer<byte[], byte[]> prober = topic.isKnown() ? null : kafka.consumer(null)) {
-                Landmarks landmarks = new Landmarks(
-                        expected -> prober == null ? Set.of() : Landmarks.lackingIn(prober, expected));
+                Landmarks landmarks =
+                        new Landmarks(expected -> prober == null ? Set.of() : Landmarks.lackingIn(prober, expected));
                 Run run = new Run(consumer, admin, topic, landmarks, bookmark, destination);
                 if (records.areCommitted()) {
                     watermarks.accept(group.sourceOf(topic), backlog);
@@ -120,7 +120,13 @@ final class TopicSource implements Source {
         private Map<TopicPartition, Long> ends;
         private int newStartsOfEnds;
 
-        Run(Consumer<byte[], byte[]> consumer, Admin admin, TopicIdentity topic, Landmarks landmarks, Bookmark bookmark, Destination destination) {
+        Run(
+                Consumer<byte[], byte[]> consumer,
+                Admin admin,
+                TopicIdentity topic,
+                Landmarks landmarks,
+                Bookmark bookmark,
+                Destination destination) {
             this.consumer = consumer;
             this.admin = admin;
             this.topic = topic;
@@ -170,7 +176,10 @@ final class TopicSource implements Source {
                 if (offsets.isAssigned()) {
                     consumer.assignment().forEach(own -> places.put(own, consumer.position(own, Duration.ZERO)));
                 }
-                backlog.note(places, consumer.partitionsFor(topic.name(), Duration.ZERO).size(), this::askForEnds);
+                backlog.note(
+                        places,
+                        consumer.partitionsFor(topic.name(), Duration.ZERO).size(),
+                        this::askForEnds);
             } catch (KafkaException unknown) {
                 // The next poll finds the offsets or the topic, or says why not.
             }
@@ -178,11 +187,14 @@ final class TopicSource implements Source {
 
         /** With the records of open transactions, which are a backlog too. */
         private CompletableFuture<Map<TopicPartition, Long>> askForEnds(Set<TopicPartition> partitions) {
-            return admin.listOffsets(partitions.stream().collect(Collectors.toMap(own -> own, _ -> OffsetSpec.latest())))
+            return admin.listOffsets(
+                            partitions.stream().collect(Collectors.toMap(own -> own, _ -> OffsetSpec.latest())))
                     .all()
                     .toCompletionStage()
                     .toCompletableFuture()
-                    .thenApply(found -> found.entrySet().stream().collect(Collectors.toMap(Map.Entry::getKey, end -> end.getValue().offset())));
+                    .thenApply(found -> found.entrySet().stream()
+                            .collect(Collectors.toMap(
+                                    Map.Entry::getKey, end -> end.getValue().offset())));
         }
 
         /** Those that the topic had at the start, or when it was found to be a new one. */

@@ -1,20 +1,20 @@
 package hushcount.cli.send;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import java.util.concurrent.atomic.AtomicInteger;
-import hushcount.fixtures.Eventually;
-import hushcount.formats.Json;
 import com.sun.net.httpserver.HttpServer;
 import hushcount.cli.api.Api;
 import hushcount.cli.api.Deadline;
+import hushcount.fixtures.Eventually;
 import hushcount.fixtures.Loopback;
+import hushcount.formats.Json;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;

@@ -3,7 +3,6 @@ package hushcount.cli.send;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.jspecify.annotations.Nullable;
 import hushcount.cli.api.Failure;
 import hushcount.cli.send.ModelTopic.Place;
 import java.io.IOException;
@@ -23,6 +22,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** The connector's own reading and committing against a model of Kafka, with the reasons recorded outside it. */
@@ -271,7 +271,8 @@ class CommitReasonsTest {
                         ModelTopic.NAME, "kafka", _ -> hasIds ? new Uuid(1, topic.generation) : Uuid.ZERO_UUID);
                 Positions positions = new Positions(new Mark(wantedKind));
                 ofRun.belongTo(identity, run);
-                offsets = new GroupOffsets(member, identity, new Landmarks(topic::lacking), positions, ofRun, new RefusalSamples(""));
+                offsets = new GroupOffsets(
+                        member, identity, new Landmarks(topic::lacking), positions, ofRun, new RefusalSamples(""));
                 reader = new TopicReader(member, offsets, positions, new TopicRecords(rules, true), this);
             }
 

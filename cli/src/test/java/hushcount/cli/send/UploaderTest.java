@@ -3,11 +3,8 @@ package hushcount.cli.send;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
-
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import org.junit.jupiter.api.io.TempDir;
-import java.nio.file.Path;
-import java.nio.file.Files;
+
 import com.sun.net.httpserver.HttpServer;
 import hushcount.client.HushcountClient;
 import hushcount.fixtures.Eventually;
@@ -20,11 +17,14 @@ import hushcount.wire.RouteTable;
 import hushcount.wire.Verdict;
 import hushcount.wire.Verdicts;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class UploaderTest {
     /** Twice what the client's memory holds when all of them wait. */
@@ -108,7 +108,11 @@ class UploaderTest {
             if (refusal == Verdict.CAPPED_POINTS) {
                 assertThat(kept).doesNotExist();
             } else {
-                assertThat(Files.readAllLines(kept)).hasSize(50).last().asString().contains("listener-49");
+                assertThat(Files.readAllLines(kept))
+                        .hasSize(50)
+                        .last()
+                        .asString()
+                        .contains("listener-49");
             }
         }
     }

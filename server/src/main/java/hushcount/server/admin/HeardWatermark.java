@@ -7,7 +7,10 @@ import hushcount.wire.Watermark;
 /** A producer's watermark as a node passes it to the controller, with the name of the token that it came under. */
 public record HeardWatermark(String token, Watermark watermark) {
     public byte[] encode() {
-        return new ByteWriter().writeString(token).writeBytes(watermark.encode()).toByteArray();
+        return new ByteWriter()
+                .writeString(token)
+                .writeBytes(watermark.encode())
+                .toByteArray();
     }
 
     public static HeardWatermark decode(byte[] bytes) {

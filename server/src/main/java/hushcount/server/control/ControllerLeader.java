@@ -1,7 +1,5 @@
 package hushcount.server.control;
 
-import hushcount.server.control.reports.WatermarkInbox;
-import hushcount.server.control.orders.SourceWatch;
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
 import hushcount.privacy.DayPlan;
@@ -17,6 +15,7 @@ import hushcount.server.control.orders.OrderEnvelope;
 import hushcount.server.control.orders.Outages;
 import hushcount.server.control.orders.Protocol.Outcome;
 import hushcount.server.control.orders.Ruling;
+import hushcount.server.control.orders.SourceWatch;
 import hushcount.server.control.orders.StoreOrders;
 import hushcount.server.control.orders.SurvivorCheck;
 import hushcount.server.control.orders.Upgrade;
@@ -39,6 +38,7 @@ import hushcount.server.control.release.Punctuality;
 import hushcount.server.control.release.Retention;
 import hushcount.server.control.reports.Heartbeat;
 import hushcount.server.control.reports.NodeReports;
+import hushcount.server.control.reports.WatermarkInbox;
 import hushcount.server.control.salt.SaltGuard;
 import hushcount.server.control.state.Change;
 import hushcount.server.control.state.ControllerMachine;

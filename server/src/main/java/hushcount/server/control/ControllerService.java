@@ -1,6 +1,5 @@
 package hushcount.server.control;
 
-import hushcount.server.control.reports.WatermarkInbox;
 import hushcount.env.Environment;
 import hushcount.env.Urgency;
 import hushcount.formats.Json;
@@ -25,6 +24,7 @@ import hushcount.server.control.reports.CounterRoom;
 import hushcount.server.control.reports.Heartbeat;
 import hushcount.server.control.reports.HeartbeatInbox;
 import hushcount.server.control.reports.NodeReports;
+import hushcount.server.control.reports.WatermarkInbox;
 import hushcount.server.control.salt.SaltKeeper;
 import hushcount.server.control.state.ControllerCopies;
 import hushcount.server.control.state.ControllerMachine;

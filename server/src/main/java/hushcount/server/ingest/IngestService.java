@@ -1,7 +1,5 @@
 package hushcount.server.ingest;
 
-import hushcount.server.admin.HeardWatermark;
-import hushcount.wire.Watermark;
 import hushcount.client.EventBuffer;
 import hushcount.client.IngestEngine;
 import hushcount.client.IngestException;
@@ -10,6 +8,7 @@ import hushcount.client.Transport;
 import hushcount.env.Environment;
 import hushcount.formats.Json;
 import hushcount.rpc.RpcHandler;
+import hushcount.server.admin.HeardWatermark;
 import hushcount.server.admin.Refusal;
 import hushcount.server.admin.TokenExpiry;
 import hushcount.server.identity.Genesis;
@@ -30,6 +29,7 @@ import hushcount.wire.Ingest;
 import hushcount.wire.Payload;
 import hushcount.wire.RouteTable;
 import hushcount.wire.Verdicts;
+import hushcount.wire.Watermark;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;

@@ -1,6 +1,5 @@
 package hushcount.server.node;
 
-import hushcount.wire.Watermark;
 import hushcount.env.Environment;
 import hushcount.rpc.RpcServer;
 import hushcount.server.identity.NodeConfig;
@@ -8,6 +7,7 @@ import hushcount.server.ingest.IngestService;
 import hushcount.server.peer.IncompatibleCallers;
 import hushcount.wire.Envelope;
 import hushcount.wire.Ingest;
+import hushcount.wire.Watermark;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;

@@ -173,7 +173,8 @@ public final class Services implements AutoCloseable {
                     new KnownKeysDrafter(env, new KeyHasher(genesis.countKey()), counter.reader(), files, heap),
                     files,
                     marks));
-            ingest = running.keep(new IngestService(env, genesis, directory, link, anyCell, ledger::ingest, link::passWatermark, metrics));
+            ingest = running.keep(new IngestService(
+                    env, genesis, directory, link, anyCell, ledger::ingest, link::passWatermark, metrics));
             controller.beforeJoining(ingest.bookmarks()::catchUpToJoin);
             running.keep(new Worker(env, "bookmarks", this::keepBookmarksUp)).start();
             tokens = new LastKnownTokens(directory.knownTokens(), genesis.tokens());

@@ -5,13 +5,13 @@ import static hushcount.server.http.StagedController.LATEST;
 import static hushcount.server.http.StagedController.minute;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import hushcount.privacy.Tallies;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.DayPlan;
 import hushcount.privacy.Delays;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.RuleVersions;
+import hushcount.privacy.Tallies;
 import hushcount.server.settings.Lateness;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -60,7 +60,8 @@ class DelayedPeriodsTest extends WithStagedNode {
 
     private void sample(int minute, long events, List<String> group) {
         node.counters.burst(minute, events, Delays.sampleKey(group));
-        node.counters.burst(minute, events, Tallies.keys(Parameters.DEFAULT, 0, group).getFirst());
+        node.counters.burst(
+                minute, events, Tallies.keys(Parameters.DEFAULT, 0, group).getFirst());
     }
 
     private void holdTheUs(String from, String until) {

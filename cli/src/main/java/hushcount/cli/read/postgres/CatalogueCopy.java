@@ -1,9 +1,10 @@
 package hushcount.cli.read.postgres;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.Arrays;
+
 import hushcount.cli.api.Failure;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -29,9 +30,9 @@ record CatalogueCopy(Database database, Layout layout, Source source) {
         database.script("CREATE TEMPORARY TABLE IF NOT EXISTS arrived (LIKE catalogue) ON COMMIT DELETE ROWS");
         Records records = new Records();
         database.copy("pg_temp.arrived", copy -> {
- source.catalogue(known).forEach(line -> records.take(line, copy));
- records.pad(copy);
- });
+            source.catalogue(known).forEach(line -> records.take(line, copy));
+            records.pad(copy);
+        });
         JsonNode head = records.head();
         boolean whole = head.required("whole").asBoolean();
         if (whole) {
@@ -74,10 +75,14 @@ record CatalogueCopy(Database database, Layout layout, Source source) {
                 List<@Nullable Object> cells = new ArrayList<>();
                 COLUMNS.forEach(column -> cells.add(FigureRows.cell(line.path(column))));
                 copy.accept(cells);
-                if (line.path("released").asString("").compareTo(head.required("released_up_to").asString()) > 0) {
+                if (line.path("released")
+                                .asString("")
+                                .compareTo(head.required("released_up_to").asString())
+                        > 0) {
                     embargoed++;
                     embargoedBytes += cells.stream()
-                            .mapToLong(cell -> cell == null ? 0 : cell.toString().getBytes(UTF_8).length + 1)
+                            .mapToLong(
+                                    cell -> cell == null ? 0 : cell.toString().getBytes(UTF_8).length + 1)
                             .sum();
                 }
             }
@@ -93,7 +98,9 @@ record CatalogueCopy(Database database, Layout layout, Source source) {
                 filled *= 4;
             }
             long bytes = embargoed == 0 ? USUAL_BYTES : embargoedBytes / embargoed;
-            for (long blank = embargoed; blank < filled && head().required("whole").asBoolean(); blank++) {
+            for (long blank = embargoed;
+                    blank < filled && head().required("whole").asBoolean();
+                    blank++) {
                 String id = "%s%07d".formatted(NEVER, blank);
                 String title = " ".repeat(Math.clamp(bytes - id.length() - NEVER.length() - 3, 0, MOST_BLANK_BYTES));
                 copy.accept(Arrays.asList(id, title, null, null, null, NEVER, null, null));

@@ -251,7 +251,8 @@ record Layout(List<String> fields, String item, Map<String, List<String>> scope)
     }
 
     private String inCatalogue(String condition) {
-        return sql("EXISTS (SELECT FROM catalogue_rows c WHERE c.{{item}} = r.{{item}} AND {{is_record}} AND " + condition + ")");
+        return sql("EXISTS (SELECT FROM catalogue_rows c WHERE c.{{item}} = r.{{item}} AND {{is_record}} AND "
+                + condition + ")");
     }
 
     private static String list(List<String> names, String start, UnaryOperator<String> form) {

@@ -3,9 +3,9 @@ package hushcount.cli.read.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import hushcount.fixtures.KnownBug;
 import hushcount.cli.api.Failure;
 import hushcount.cli.read.postgres.StagedSource.Entry;
+import hushcount.fixtures.KnownBug;
 import hushcount.formats.Json;
 import hushcount.formats.Minutes;
 import java.io.IOException;

@@ -1,7 +1,5 @@
 package hushcount.server.control.link;
 
-import hushcount.server.view.RealTime;
-import java.time.Duration;
 import hushcount.env.Environment;
 import hushcount.privacy.Prices;
 import hushcount.server.admin.Refusal;
@@ -12,10 +10,12 @@ import hushcount.server.catalogue.SharedFiles;
 import hushcount.server.control.orders.Protocol;
 import hushcount.server.control.quorum.Quorum;
 import hushcount.server.store.DiskGuard;
+import hushcount.server.view.RealTime;
 import hushcount.server.view.View;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
@@ -24,7 +24,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the catalogue as a shared file, which the controller names once most of its nodes have it. */
-public record SharedCatalogue(Environment env, SharedFiles files, ControllerLink controller, DiskGuard disk) implements CatalogueStore {
+public record SharedCatalogue(Environment env, SharedFiles files, ControllerLink controller, DiskGuard disk)
+        implements CatalogueStore {
     private static final Duration FOR_THE_PLAN = Duration.ofSeconds(20);
     private static final Duration BETWEEN_LOOKS = Duration.ofMillis(100);
 
@@ -72,7 +73,9 @@ public record SharedCatalogue(Environment env, SharedFiles files, ControllerLink
             throws IOException {
         Path path = files.draft();
         try {
-            View before = restoredFrom == null ? viewAfterPlanning() : controller.freshView().join();
+            View before = restoredFrom == null
+                    ? viewAfterPlanning()
+                    : controller.freshView().join();
             boolean expectsNoEditions =
                     restoredFrom == null && before.schedule().frozenCatalogues().isEmpty();
 
@@ -101,7 +104,9 @@ public record SharedCatalogue(Environment env, SharedFiles files, ControllerLink
     private View viewAfterPlanning() {
         long deadline = env.nanoTime() + FOR_THE_PLAN.toNanos();
         View view = controller.freshView().join();
-        while (isBeingPlanned(view) && env.nanoTime() - deadline < 0 && !Thread.currentThread().isInterrupted()) {
+        while (isBeingPlanned(view)
+                && env.nanoTime() - deadline < 0
+                && !Thread.currentThread().isInterrupted()) {
             env.parkNanos(BETWEEN_LOOKS.toNanos());
             view = controller.freshView().join();
         }

@@ -1,16 +1,16 @@
 package hushcount.server.control.orders;
 
-import hushcount.server.control.placement.SharedFileCopies;
-import hushcount.server.catalogue.CatalogueStore;
 import hushcount.formats.Json;
 import hushcount.formats.Minutes;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.admin.DayBackups;
 import hushcount.server.admin.Refusal;
+import hushcount.server.catalogue.CatalogueStore;
 import hushcount.server.control.placement.CellPlanner;
 import hushcount.server.control.placement.NodePool;
 import hushcount.server.control.placement.Placements;
 import hushcount.server.control.placement.PriceCopies;
+import hushcount.server.control.placement.SharedFileCopies;
 import hushcount.server.control.release.Agreement;
 import hushcount.server.control.release.Calendar;
 import hushcount.server.control.release.CutOffEnds;
@@ -91,7 +91,8 @@ public record Administration(
             case AdminRequest.EndMaintenance(List<String> nodes) -> new Maintenance(state, nodeReports).end(nodes);
             case AdminRequest.ShowMaintenance() -> unchanged(new Maintenance(state, nodeReports).describe());
             case AdminRequest.AddIncident(Incident incident) -> new Incidents(state).add(incident);
-            case AdminRequest.RemoveIncident(Incident incident) -> new Incidents(state).removeWithSources(incident, nowMillis);
+            case AdminRequest.RemoveIncident(Incident incident) ->
+                new Incidents(state).removeWithSources(incident, nowMillis);
             case AdminRequest.CheckImport(LocalDate from, LocalDate to) ->
                 unchanged(new Imports(state).outlook(from, to));
             case AdminRequest.ListIncidents() -> new Incidents(state).list();
@@ -166,7 +167,9 @@ public record Administration(
     /** A catalogue that no planner has any more may be replaced, or the day would go without one. */
     private boolean isBeingPlannedWithCatalogue() {
         return state.view().plansWithCatalogueAt(nowMillis)
-                && !new SharedFileCopies(state, nodeReports).plannersWithCatalogue().isEmpty();
+                && !new SharedFileCopies(state, nodeReports)
+                        .plannersWithCatalogue()
+                        .isEmpty();
     }
 
     public Decision backUp(Genesis genesis) {

@@ -1,10 +1,10 @@
 package hushcount.server.control.orders;
 
-import hushcount.server.control.state.Source;
 import hushcount.server.admin.Refusal;
 import hushcount.server.control.orders.Administration.Decision;
 import hushcount.server.control.state.ControllerState;
 import hushcount.server.control.state.ControllerState.AuditEntry;
+import hushcount.server.control.state.Source;
 import hushcount.server.view.Incident;
 import java.time.Instant;
 import java.util.Comparator;
@@ -84,7 +84,8 @@ record Incidents(ControllerState state) {
         Stream<Incident> others = state.schedule().incidents().stream().filter(other -> !covered.contains(other));
         return state.topology().roster().level().admitsRelease5()
                 ? state
-                : become(inOrder(Stream.concat(others, Stream.of(incident))), "").next();
+                : become(inOrder(Stream.concat(others, Stream.of(incident))), "")
+                        .next();
     }
 
     /**

@@ -1,24 +1,21 @@
 package hushcount.server.control.orders;
 
-import java.util.stream.Stream;
 import hushcount.formats.Minutes;
 import hushcount.server.control.reports.NodeReports;
 import hushcount.server.control.state.ControllerState;
-import hushcount.server.settings.Lateness;
 import hushcount.server.view.Incident;
 import hushcount.server.view.LedgerShard;
 import hushcount.server.view.Progress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.IntSummaryStatistics;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Adds an {@link Incident} for the minutes in which a ledger shard could take no events, if those events are late by the time that
@@ -52,8 +49,7 @@ public final class Outages {
     private long lastLookMillis;
 
     /** Must precede every publication, so that no minute is read before it has its mark. */
-    public Optional<ControllerState> mark(
-            ControllerState state, NodeReports nodeReports, OptionalLong agreedMillis) {
+    public Optional<ControllerState> mark(ControllerState state, NodeReports nodeReports, OptionalLong agreedMillis) {
         Progress progress = state.progress();
         // A test clock skips hours on purpose.
         if (progress.testClockMillis() != 0 || agreedMillis.isEmpty()) {

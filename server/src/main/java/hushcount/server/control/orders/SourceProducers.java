@@ -22,7 +22,8 @@ final class SourceProducers {
         if (newest.size() < SourceWatch.MOST || newest.containsKey(watermark.producer())) {
             newest.put(watermark.producer(), new Word(watermark.reach(), steadyMillis));
         }
-        long parts = newest.values().stream().mapToLong(word -> word.reach.parts()).sum();
+        long parts =
+                newest.values().stream().mapToLong(word -> word.reach.parts()).sum();
         OptionalLong behind = newest.values().stream().anyMatch(word -> word.reach.allParts() > parts)
                 ? OptionalLong.empty()
                 : newest.values().stream()

@@ -1,7 +1,7 @@
 package hushcount.server.control.orders;
 
-import hushcount.server.admin.HeardWatermark;
 import hushcount.formats.Minutes;
+import hushcount.server.admin.HeardWatermark;
 import hushcount.server.control.state.ControllerState;
 import hushcount.server.control.state.Source;
 import hushcount.server.view.Incident;
@@ -77,7 +77,8 @@ public final class SourceWatch {
     }
 
     /** The next state must be logged before the next look. */
-    public Optional<ControllerState> look(ControllerState state, List<HeardWatermark> heard, long nowMillis, long steadyMillis) {
+    public Optional<ControllerState> look(
+            ControllerState state, List<HeardWatermark> heard, long nowMillis, long steadyMillis) {
         if (steadyMillis - lookedSteadyMillis > LONGEST_PAUSE_MILLIS) {
             listeningSinceSteadyMillis = steadyMillis;
         }
@@ -118,10 +119,8 @@ public final class SourceWatch {
     /** Forgets those that have rested longest, and then the newest. */
     private void makeRoom() {
         if (known.size() > MOST) {
-            List<Source> newestFirst = known.values().stream()
-                    .map(one -> one.source)
-                    .toList()
-                    .reversed();
+            List<Source> newestFirst =
+                    known.values().stream().map(one -> one.source).toList().reversed();
             newestFirst.stream()
                     .sorted(Comparator.comparingLong(one -> one.isResting() ? one.passedMillis() : Long.MAX_VALUE))
                     .limit(known.size() - MOST)
@@ -203,8 +202,7 @@ public final class SourceWatch {
             newcomers
                     .values()
                     .removeIf(newcomer -> place(
-                            newcomer,
-                            longestUnheardFirst.getOrDefault(newcomer.watched.source.token(), List.of())));
+                            newcomer, longestUnheardFirst.getOrDefault(newcomer.watched.source.token(), List.of())));
         }
 
         private boolean place(Newcomer newcomer, List<Watched> others) {
@@ -249,7 +247,10 @@ public final class SourceWatch {
                 long before = next.version();
                 next = outages.markForGood(next, incident);
                 if (next.version() != before) {
-                    LOG.warn("Adding the incident {}, since {} has not sent that time", incident.spelt(), source.spelt());
+                    LOG.warn(
+                            "Adding the incident {}, since {} has not sent that time",
+                            incident.spelt(),
+                            source.spelt());
                 }
             });
         }

@@ -1,9 +1,6 @@
 package hushcount.server.control.reports;
 
 import hushcount.server.admin.HeardWatermark;
-import hushcount.wire.ByteReader;
-import hushcount.wire.ByteWriter;
-import hushcount.wire.Watermark;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,7 +29,8 @@ public final class WatermarkInbox {
 
         @Override
         public void close() {
-            all.forEach(one -> one.answer.completeExceptionally(new IOException("the controller takes no watermark now")));
+            all.forEach(
+                    one -> one.answer.completeExceptionally(new IOException("the controller takes no watermark now")));
         }
     }
 

@@ -119,12 +119,14 @@ public record ControllerState(
                 newest(Stream.concat(audit.stream(), Stream.of(action)).toList()),
                 savepoints,
                 revoked,
-                receipts, sources);
+                receipts,
+                sources);
     }
 
     /** The version stays. */
     public ControllerState withReceipt(Receipt receipt) {
-        return new ControllerState(view, policy, audit, savepoints, revoked, Receipt.append(receipts, receipt), sources);
+        return new ControllerState(
+                view, policy, audit, savepoints, revoked, Receipt.append(receipts, receipt), sources);
     }
 
     /** The version stays. */

@@ -1,7 +1,7 @@
 package hushcount.server.counter.query;
 
-import hushcount.privacy.Tallies;
 import hushcount.privacy.Parameters;
+import hushcount.privacy.Tallies;
 import hushcount.server.catalogue.PriceTables;
 import hushcount.server.view.Topology;
 import hushcount.server.view.View.Published;

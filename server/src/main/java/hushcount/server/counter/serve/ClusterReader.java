@@ -1,6 +1,5 @@
 package hushcount.server.counter.serve;
 
-import hushcount.server.store.LruCache;
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
 import hushcount.server.catalogue.PriceTables;
@@ -13,6 +12,7 @@ import hushcount.server.counter.query.Row;
 import hushcount.server.counter.serve.ReadRequest.Part;
 import hushcount.server.identity.Genesis;
 import hushcount.server.peer.Peers;
+import hushcount.server.store.LruCache;
 import hushcount.server.view.Publication;
 import hushcount.server.view.Topology;
 import hushcount.server.view.View.Published;

@@ -1,18 +1,18 @@
 package hushcount.server.read.figure;
 
-import hushcount.privacy.estimate.SampleWeights.Volume;
-import hushcount.privacy.estimate.SampleWeights.Crossing;
-import hushcount.privacy.estimate.SampleWeights;
-import hushcount.privacy.TallyRule;
-import hushcount.privacy.Tallies;
-import hushcount.privacy.Rise;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Delays;
 import hushcount.privacy.KeyCodec;
+import hushcount.privacy.Rise;
+import hushcount.privacy.Tallies;
+import hushcount.privacy.TallyRule;
 import hushcount.privacy.estimate.BacklogShare;
 import hushcount.privacy.estimate.DelayedEvents;
 import hushcount.privacy.estimate.DelayedEvents.Arrivals;
 import hushcount.privacy.estimate.DelayedEvents.Noisy;
+import hushcount.privacy.estimate.SampleWeights;
+import hushcount.privacy.estimate.SampleWeights.Crossing;
+import hushcount.privacy.estimate.SampleWeights.Volume;
 import hushcount.server.read.release.Period;
 import hushcount.server.read.release.Release;
 import hushcount.server.read.release.Stop;
@@ -174,8 +174,7 @@ final class DayDelays {
     /** @param groups each with its values, or with none for everyone */
     Answer ask(SteadyLookUp lookUp, List<List<String>> groups) {
         List<byte[]> keys = groups.stream()
-                .flatMap(group -> IntStream.range(0, keysPerGroup)
-                        .mapToObj(key -> keyOf(group, key)))
+                .flatMap(group -> IntStream.range(0, keysPerGroup).mapToObj(key -> keyOf(group, key)))
                 .toList();
         return new Answer(
                 keys,
@@ -212,7 +211,8 @@ final class DayDelays {
                         sum(firstKey, gains.movedIn, true),
                         sum(firstKey, gains.movedOut, true),
                         sum(firstKey, gains.movedIn, false),
-                        sum(firstKey, gains.movedOut, false), weights(firstKey, gains)));
+                        sum(firstKey, gains.movedOut, false),
+                        weights(firstKey, gains)));
             }
             return byGroup;
         }

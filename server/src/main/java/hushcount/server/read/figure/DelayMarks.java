@@ -2,19 +2,15 @@ package hushcount.server.read.figure;
 
 import hushcount.privacy.Tallies;
 import hushcount.privacy.estimate.DelayedEvents;
-import hushcount.server.read.release.Period;
 import hushcount.server.read.release.Release;
 import hushcount.server.read.release.Room;
 import hushcount.server.read.release.Stop;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * For some keys at some stops: whether many delayed events moved into the stop's period or out of it. A key has the mark of

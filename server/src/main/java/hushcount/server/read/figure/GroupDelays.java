@@ -86,8 +86,8 @@ final class GroupDelays {
     /** Of some stops, those at which the events of any one group that is known to be large pass a test. */
     BitSet whereAnyGroup(BitSet candidates, Predicate<DelayedEvents> test) {
         int[] positions = candidates.stream().toArray();
-        GroupDelays fewer =
-                new GroupDelays(lookUp, room, IntStream.of(positions).mapToObj(stops::get).toList(), shown);
+        GroupDelays fewer = new GroupDelays(
+                lookUp, room, IntStream.of(positions).mapToObj(stops::get).toList(), shown);
         BitSet found = new BitSet();
         for (List<List<String>> run : fewer.inRuns(fewer.largeGroups())) {
             fewer.read(run, (stop, byGroup) -> {

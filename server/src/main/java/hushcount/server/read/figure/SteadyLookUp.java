@@ -1,6 +1,5 @@
 package hushcount.server.read.figure;
 
-import java.util.concurrent.CompletableFuture;
 import hushcount.env.Environment;
 import hushcount.privacy.Prices;
 import hushcount.server.admin.Refusal;
@@ -11,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
 /**

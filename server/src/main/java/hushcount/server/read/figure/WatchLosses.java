@@ -1,6 +1,5 @@
 package hushcount.server.read.figure;
 
-import java.util.BitSet;
 import hushcount.formats.Minutes;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Publishing;
@@ -11,11 +10,9 @@ import hushcount.server.read.release.Release;
 import hushcount.server.read.release.Room;
 import hushcount.server.read.release.Stop;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -68,7 +65,9 @@ public final class WatchLosses {
                                 periods.add(new Stop(period));
                             }));
         }
-        whereManyLeft(new GroupDelays(lookUp, room, periods, shown)).stream().mapToObj(windows::get).forEach(lacking::add);
+        whereManyLeft(new GroupDelays(lookUp, room, periods, shown)).stream()
+                .mapToObj(windows::get)
+                .forEach(lacking::add);
         room.reuse((long) BYTES_PER_WINDOW * (windows.size() - lacking.size()));
     }
 

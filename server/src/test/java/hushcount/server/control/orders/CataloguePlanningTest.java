@@ -21,9 +21,10 @@ class CataloguePlanningTest {
 
     private void store(String file, int minute) {
         cluster.report((_, _) -> List.of());
-        cluster.commit(new Administration(cluster.state, cluster.nodeReports, at(minute), false, (_, _) -> Optional.empty())
-                .store(new Protocol.NewCatalogue("root", file, null, null, false))
-                .next());
+        cluster.commit(
+                new Administration(cluster.state, cluster.nodeReports, at(minute), false, (_, _) -> Optional.empty())
+                        .store(new Protocol.NewCatalogue("root", file, null, null, false))
+                        .next());
     }
 
     @BeforeEach

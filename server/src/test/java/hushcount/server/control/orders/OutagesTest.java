@@ -40,7 +40,8 @@ class OutagesTest {
         cluster.freeze(millisAt(minute));
         cluster.restarted = !isLed;
         cluster.report((_, _) -> List.of());
-        outages.mark(cluster.state, cluster.nodeReports, OptionalLong.of(millisAt(minute))).ifPresent(cluster::commit);
+        outages.mark(cluster.state, cluster.nodeReports, OptionalLong.of(millisAt(minute)))
+                .ifPresent(cluster::commit);
     }
 
     private void run(int first, int last, boolean isLed) {

@@ -27,7 +27,8 @@ import org.junit.jupiter.api.Test;
 
 /** Times are in hours since a midnight, and producers speak every five seconds. */
 class SourceWatchTest {
-    private static final long MIDNIGHT = PaperCluster.START.toEpochMilli() + Duration.ofHours(1).toMillis();
+    private static final long MIDNIGHT =
+            PaperCluster.START.toEpochMilli() + Duration.ofHours(1).toMillis();
     private static final long PERIOD_MILLIS = 5000;
 
     private final List<Producer> running = new ArrayList<>();
