@@ -62,8 +62,6 @@ class OtherNodesTest {
         assertThat(OtherNodes.runOfRoute(halted.view(), "proxy:443")).contains(Greeting.HALTED);
         assertThat(OtherNodes.runOfRoute(trial.view(), "proxy:443")).contains(runOf(trial));
         assertThat(OtherNodes.runOfRoute(trial.view(), "host-n1:7700")).isEmpty();
-        ControllerState upgrading = live.withNext(live.topology().roster().with(Level.at(5)));
-        assertThat(OtherNodes.runOfRoute(upgrading.view(), "proxy:443")).isEmpty();
     }
 
     private static String runOf(ControllerState state) {

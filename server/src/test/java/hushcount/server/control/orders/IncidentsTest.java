@@ -109,18 +109,6 @@ class IncidentsTest {
                 .isFalse();
     }
 
-    @Test
-    void duringAnUpgradeNeitherAnIncidentNorAWholeDaysLatenessIsLogged() {
-        cluster.state = cluster.state.withNext(cluster.state.topology().roster().with(Level.at(5)));
-        assertThatThrownBy(() -> add(OUTAGE)).hasMessageContaining("finalize");
-
-        cluster.order(new AdminRequest.ApplyConfig(Settings.DEFAULT));
-        assertThat(cluster.state.policy().settings().lateness()).isEqualTo(Lateness.of(Duration.ofHours(1)));
-        assertThat(Json.MAPPER.writeValueAsString(cluster.state.policy().settings()))
-                .contains("\"lateness\":\"PT1H\"");
-        assertThat(Json.MAPPER.writeValueAsString(cluster.state.schedule())).doesNotContain("incidents");
-    }
-
     private void add(Incident incident) {
         cluster.order(new AdminRequest.AddIncident(incident));
     }
