@@ -64,7 +64,8 @@ final class CsvHeader {
         int overlooked = layout.sourceWithOtherNames();
         boolean lacksIt = overlooked != EventLayout.UNREAD && columnOfSource[overlooked] == ABSENT;
         otherNamed = IntStream.range(0, names.size())
-                .filter(column -> !isRead(column) && (lacksIt || layout.sourceMeantBy(names.get(column)) != EventLayout.UNREAD))
+                .filter(column ->
+                        !isRead(column) && (lacksIt || layout.sourceMeantBy(names.get(column)) != EventLayout.UNREAD))
                 .toArray();
         foldedKeyColumns = IntStream.range(0, columnOfSource.length)
                 .filter(source -> !layout.mayBeEmpty(source))

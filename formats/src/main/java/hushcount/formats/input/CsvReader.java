@@ -366,7 +366,8 @@ final class CsvReader implements EventReader {
                 Value other = new Value();
                 row.copy(column, other);
                 CsvCells.emptyIfNull(other, row.isQuoted(column));
-                if (other.length > 0 && (columns.columnOf(source) != CsvHeader.ABSENT || layout.isTelling(other.toString()))) {
+                if (other.length > 0
+                        && (columns.columnOf(source) != CsvHeader.ABSENT || layout.isTelling(other.toString()))) {
                     event.refuse(source, layout.adviceIfMeant(source, name));
                 }
             }

@@ -56,7 +56,11 @@ final class LooseNames {
     /** Takes text that is not read, at any depth. */
     void passOver(JsonParser text) {
         if (layout.sourceWithOtherNames() != EventLayout.UNREAD && layout.isTelling(text.getString())) {
-            pathOfTellingValue = text.streamReadContext().pathAsPointer().toString().substring(1).replace('/', '.');
+            pathOfTellingValue = text.streamReadContext()
+                    .pathAsPointer()
+                    .toString()
+                    .substring(1)
+                    .replace('/', '.');
         }
     }
 

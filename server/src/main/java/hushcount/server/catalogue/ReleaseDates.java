@@ -17,12 +17,12 @@ import java.time.format.ResolverStyle;
 import java.time.temporal.ChronoField;
 import java.time.temporal.TemporalAccessor;
 import java.time.temporal.TemporalQueries;
+import java.util.Arrays;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -153,7 +153,8 @@ final class ReleaseDates {
         int[] numbers = Stream.of(year, month, day).mapToInt(Integer::parseInt).toArray();
         return numbers[1] <= 12
                 && numbers[2] <= 31
-                && Arrays.compare(numbers, new int[] {today.getYear(), today.getMonthValue(), today.getDayOfMonth()}) > 0;
+                && Arrays.compare(numbers, new int[] {today.getYear(), today.getMonthValue(), today.getDayOfMonth()})
+                        > 0;
     }
 
     /** Nothing if it is no date, or has a zone that cannot be read. */

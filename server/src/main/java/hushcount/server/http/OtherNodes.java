@@ -53,10 +53,7 @@ public final class OtherNodes {
     /** The run that goes with the Java client's route, as {@link Greeting} has it. */
     static Optional<String> runOfRoute(View view, @Nullable String dialled) {
         Roster roster = view.topology().roster();
-        return dialled == null
-                        || isANode(roster.nodes(), dialled)
-                ? Optional.empty()
-                : Optional.of(runOf(view));
+        return dialled == null || isANode(roster.nodes(), dialled) ? Optional.empty() : Optional.of(runOf(view));
     }
 
     /** A halted cluster may yet become a rehearsal, so it names a run that no cluster has. */

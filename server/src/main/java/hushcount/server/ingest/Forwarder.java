@@ -91,7 +91,8 @@ final class Forwarder {
 
     /** How long a letter that comes now waits here. */
     Duration untilRound() {
-        return Duration.ofMillis(ROUND_MILLIS - Math.floorMod(env.currentTimeMillis() - GATHERING_MILLIS, ROUND_MILLIS));
+        return Duration.ofMillis(
+                ROUND_MILLIS - Math.floorMod(env.currentTimeMillis() - GATHERING_MILLIS, ROUND_MILLIS));
     }
 
     private synchronized CompletableFuture<byte[]> enqueue(Letter letter) {

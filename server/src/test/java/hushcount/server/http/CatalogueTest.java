@@ -77,7 +77,7 @@ class CatalogueTest extends WithStagedNode {
             assertThat(answer.status()).isEqualTo(400);
             assertThat(answer.json().get("detail").asString()).contains("has 2", choices);
         }
-        assertThat(node.get("/v1/counts?region=US&" + name + "&" + choices.split(",")[0])
+        assertThat(node.get("/v1/counts?region=US&" + name + "&" + choices.substring(0, choices.indexOf(',')))
                         .status())
                 .isEqualTo(200);
     }

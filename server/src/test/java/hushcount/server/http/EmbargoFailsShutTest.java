@@ -132,18 +132,30 @@ class EmbargoFailsShutTest extends WithStagedNode {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"2026-03-07", "2026-04-01T05:00:00Z", "2026/4/1", "1.4.2026", "04/01/2026", "4/1/26", "9999-12-31"})
+    @ValueSource(
+            strings = {
+                "2026-03-07",
+                "2026-04-01T05:00:00Z",
+                "2026/4/1",
+                "1.4.2026",
+                "04/01/2026",
+                "4/1/26",
+                "9999-12-31"
+            })
     void aComingDateUnderAnyNameIsRefusedWhereThereIsNoReleased(String date) throws Exception {
         node.post("operator", "/v1/catalogue/remove", "application/json", "");
         String json = "{\"track\":\"new\",\"title\":\"Secret\",%s}";
 
-        assertThat(send("", "track,title,rel_date|old,Out,2020-01-01|new,Secret," + date).refusal())
+        assertThat(send("", "track,title,rel_date|old,Out,2020-01-01|new,Secret," + date)
+                        .refusal())
                 .contains("--field 'released=rel_date'");
         assertThat(send("", json.formatted("\"Release\":\"" + date + "\"")).refusal())
                 .contains("--field 'released=Release'");
-        assertThat(send("", json.formatted("\"meta\":{\"out\":\"" + date + "\"}")).refusal())
+        assertThat(send("", json.formatted("\"meta\":{\"out\":\"" + date + "\"}"))
+                        .refusal())
                 .contains("--field 'released=meta.out'");
-        assertThat(send("", "track,title,updated|old," + date + ",2026-03-06T09:00Z").status())
+        assertThat(send("", "track,title,updated|old," + date + ",2026-03-06T09:00Z")
+                        .status())
                 .isEqualTo(200);
         assertThat(send("", "track,released,licensed_until|old,," + date).status())
                 .isEqualTo(200);

@@ -9,7 +9,6 @@ import hushcount.server.control.release.Calendar;
 import hushcount.server.control.state.ControllerState;
 import hushcount.server.identity.NodeAddress;
 import hushcount.server.identity.Role;
-import hushcount.server.view.Level;
 import hushcount.server.view.Progress;
 import hushcount.server.view.Roster;
 import hushcount.wire.Greeting;

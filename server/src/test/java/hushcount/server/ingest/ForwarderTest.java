@@ -54,7 +54,9 @@ class ForwarderTest {
         Random random = new Random(3251);
         for (int round = 0; round < 100; round++) {
             long arrival = 200 + random.nextInt(1000);
-            long[] earlier = random.longs(1 + random.nextInt(2), arrival - 200, arrival).sorted().toArray();
+            long[] earlier = random.longs(1 + random.nextInt(2), arrival - 200, arrival)
+                    .sorted()
+                    .toArray();
 
             assertThat(new ForwarderTest().departureOf(arrival, earlier))
                     .isEqualTo(new ForwarderTest().departureOf(arrival));

@@ -201,9 +201,8 @@ public record ControllerBackup(
                 amended.store() == null && state.schedule().days().stream().anyMatch(Day::offloaded)
                         ? amended.withStore(old.settings().store())
                         : amended;
-        Policy newer = merged.with(
-                restored,
-                amended.equals(settings) ? settingsChanged : settingsChanged.plusMillis(1));
+        Policy newer =
+                merged.with(restored, amended.equals(settings) ? settingsChanged : settingsChanged.plusMillis(1));
         FormerRetention former = Objects.requireNonNullElse(formerRetention, Retention.unknownBefore(settingsChanged));
         return former.equals(FormerRetention.NONE) ? newer : newer.with(former);
     }

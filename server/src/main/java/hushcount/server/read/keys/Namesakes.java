@@ -30,10 +30,12 @@ final class Namesakes {
         if (!canTell || key.getOrDefault(column, "").isEmpty() || key.containsKey(ids)) {
             return;
         }
-        List<String> apart = groupBy.stream().filter(Catalogue.DETAILS::contains).toList();
+        List<String> apart =
+                groupBy.stream().filter(Catalogue.DETAILS::contains).toList();
         catalogue
                 .rowsWith(key, Editions.detailsOf(key))
-                .collect(Collectors.groupingBy(row -> apart.stream().map(row::get).toList()))
+                .collect(Collectors.groupingBy(
+                        row -> apart.stream().map(row::get).toList()))
                 .values()
                 .forEach(rows -> requireOne(column, rows));
     }
@@ -43,7 +45,11 @@ final class Namesakes {
         if (firsts.size() > 1) {
             String ids = column + "_id";
             String by = Stream.of(ids, "artist", "label")
-                    .filter(other -> firsts.stream().map(row -> row.get(other)).distinct().count() > 1)
+                    .filter(other -> firsts.stream()
+                                    .map(row -> row.get(other))
+                                    .distinct()
+                                    .count()
+                            > 1)
                     .findFirst()
                     .orElse(Catalogue.RELEASED);
             throw new Refusal(

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import hushcount.env.Clock;
 import hushcount.formats.Json;
 import hushcount.server.admin.AdminRequest;
-import hushcount.server.admin.NodeRelease;
 import hushcount.server.control.PaperCluster;
 import hushcount.server.control.reports.Heartbeat;
 import hushcount.server.control.state.ControllerState;
