@@ -2,6 +2,7 @@ package hushcount.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.fixtures.KnownBug;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
@@ -159,6 +160,15 @@ class EmbargoFailsShutTest extends WithStagedNode {
                 .isEqualTo(200);
         assertThat(send("", "track,released,licensed_until|old,," + date).status())
                 .isEqualTo(200);
+    }
+
+    @Test
+    @KnownBug(ids = "S2907", shownBy = "what analysts see")
+    void aForgottenDateInAFirstCatalogueShowsNothing() throws Exception {
+        node.post("operator", "/v1/catalogue/remove", "application/json", "");
+        send("", "track,title,released|old,Old,1999|new,Secret,");
+
+        assertThat(shown()).as("what analysts see").doesNotContain("Secret");
     }
 
     @Test
