@@ -15,3 +15,7 @@ By `nodes.md` the reserve is 2 GiB on any disk of 16 GiB or more. So a laptop or
 **Idea for the fix.** While verdicts or a release are overdue, read the node's status. Fail with its problem and the folder's name, and say that `-Djava.io.tmpdir` moves it. That would cover full memory too. Name the reserve in the guide.
 
 **Script.** `H3320-replay-waits-for-ever-on-a-short-disk.py`, up to four minutes.
+
+**Fix.** While its tasks run, the command reads the node's status every 5 s. If the disk or the memory stays full for 40 s, and neither the clock nor the releases move, it fails and names the cause (`Standstill`). `replay`, `admin import` and their trials share that code.
+
+**Test.** `StandstillTest` holds the rule. The script showed the hang before, and passes.

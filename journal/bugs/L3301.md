@@ -21,3 +21,9 @@ The manual does not ask for a `sync`.
 **An idea for the fix.** A node already knows that its folder is a copy. It should then sync all of `data/` before it vouches, votes or reports. A plain `syncTree` of `data/` at every start costs little when nothing is dirty.
 
 **The script** is `L3301.py`, beside `cluster.py`. `--control` syncs the copies. `--one-by-one` moves the nodes in turn.
+
+**Fix.** A node syncs all of `data/` before it opens anything, unless `data/settled` holds its own identity, which no copy of that file does. A sync at every start would ask the disk once for each file of each retained day.
+
+**Cost.** The first start after a move, or after the upgrade, waits for that sync. It was not timed. Files that are copied into a folder without replacing that note are not covered.
+
+**Test.** `CopiedFilesTest.soDoesMovedDataWithItsNote` fails without the sync. The script and its control pass.

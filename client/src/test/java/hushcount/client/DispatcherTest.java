@@ -497,6 +497,25 @@ class DispatcherTest {
         assertThat(sim.requests - before).isEqualTo(3);
     }
 
+    @ParameterizedTest
+    @CsvSource({"3, , 120", "3, 100, ", "48, , 250", "48, 250, "})
+    void aBusyClientsOwnHoldingUsesUpNoShortLimit(int nodes, Long deadline, Long stuckAfter) {
+        Simulation sim = new Simulation(
+                1,
+                nodes,
+                6,
+                deadline == null ? null : Duration.ofMillis(deadline),
+                stuckAfter == null ? null : Duration.ofMillis(stuckAfter));
+        List<Submission> submissions = new ArrayList<>();
+        for (int millis = 0; millis < 3000; millis += 5) {
+            submissions.add(sim.send(10));
+            sim.run(5);
+        }
+        submissions.forEach(sim::await);
+
+        assertThat(submissions).allMatch(submission -> submission.result.join().count(Verdict.COUNTED) == 10);
+    }
+
     @Test
     void aStuckShardHoldsUpItsNeighboursOnlyOnce() {
         sim.ledgers.busyShards.add(0);

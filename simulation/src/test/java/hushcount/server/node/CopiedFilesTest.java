@@ -42,9 +42,10 @@ class CopiedFilesTest {
     @MethodSource("seeds")
     void soDoesMovedDataWithItsNote(int seed) {
         OnDisk.run(seed, disk -> {
-            Path original = Directories.create(disk.mount().resolve("original"));
+            Path root = disk.mount();
+            Path original = Directories.create(root.resolve("original"));
             CopiedFiles.noteSettled(original);
-            NodeDirectory moved = new NodeDirectory(Directories.create(disk.mount().resolve("n1")));
+            NodeDirectory moved = new NodeDirectory(Directories.create(root.resolve("n1")));
             Files.writeString(Files.createDirectories(moved.data().resolve("raft/0")).resolve("snapshot"), "copied");
             for (Path note : Directories.list(original)) {
                 Files.write(moved.data().resolve(note.getFileName().toString()), Files.readAllBytes(note));
