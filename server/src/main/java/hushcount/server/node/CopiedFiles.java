@@ -43,7 +43,7 @@ final class CopiedFiles {
         for (Path entry : Directories.list(data)) {
             // A mount point has a lost+found that only root may read.
             if (Files.isReadable(entry)) {
-                Directories.syncTree(entry.toRealPath());
+                Directories.syncTree(entry);
             }
         }
         Directories.sync(data);
