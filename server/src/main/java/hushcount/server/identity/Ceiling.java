@@ -63,9 +63,7 @@ public record Ceiling(
 
     /** Empty if there is no window. */
     public Optional<Allowance> allowance() {
-        return window == null || delta == null
-                ? Optional.empty()
-                : Optional.of(window.allowanceAt(delta));
+        return window == null || delta == null ? Optional.empty() : Optional.of(window.allowanceAt(delta));
     }
 
     /** Whether one day may have that budget. Every release has checked this much, so stored settings can be held to it. */

@@ -53,7 +53,7 @@ class ForwarderTest {
     void whenALetterLeavesDoesNotDependOnTheLettersBeforeIt() throws Exception {
         Random random = new Random(3251);
         for (int round = 0; round < 100; round++) {
-            long arrival = 200 + random.nextInt(1000);
+            long arrival = random.nextLong(200, 1200);
             long[] earlier = random.longs(1 + random.nextInt(2), arrival - 200, arrival)
                     .sorted()
                     .toArray();

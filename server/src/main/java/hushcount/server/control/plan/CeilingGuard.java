@@ -14,10 +14,10 @@ import hushcount.server.view.SpentBudget;
 import hushcount.server.view.View;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Objects;
-import java.util.OptionalDouble;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalDouble;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
@@ -83,15 +83,18 @@ public final class CeilingGuard {
         Policy policy = state.policy();
         return window == null
                 ? state
-                : state.with(policy.with(lowered.computeIfAbsent(policy.settings(), this::lower), policy.settingsChanged()));
+                : state.with(
+                        policy.with(lowered.computeIfAbsent(policy.settings(), this::lower), policy.settingsChanged()));
     }
 
     private Settings lower(Settings settings) {
-        Allowance own = Objects.requireNonNull(window).allowanceAt(settings.privacy().delta());
+        Allowance own =
+                Objects.requireNonNull(window).allowanceAt(settings.privacy().delta());
         OptionalDouble most = own.sustains(settings.possiblePlans())
                 ? OptionalDouble.empty()
                 : own.largestEpsilonFor(settings.possiblePlans());
-        most.ifPresent(epsilon -> LOG.warn("Days get epsilon {}, since privacy.epsilon would pass {}", epsilon, name()));
+        most.ifPresent(
+                epsilon -> LOG.warn("Days get epsilon {}, since privacy.epsilon would pass {}", epsilon, name()));
         return settings.withEpsilonOfAtMost(most.orElse(Double.POSITIVE_INFINITY));
     }
 

@@ -68,7 +68,8 @@ class CeilingPlansTest {
     @Test
     void settingsThat6AcceptedAtTheCeilingsDeltaPassItAtNoSmallerOne() {
         double epsilon = largestAccepted(WEEK, "watch.share = 0").privacy().epsilon();
-        ControllerState state = new PaperCluster(3, 0, settings(1.1 * epsilon, "watch.share = 0\nprivacy.delta = 1e-12")).state;
+        ControllerState state =
+                new PaperCluster(3, 0, settings(1.1 * epsilon, "watch.share = 0\nprivacy.delta = 1e-12")).state;
         CeilingGuard guard = new CeilingGuard(WEEK);
         List<Parameters> spent = new ArrayList<>();
         for (int day = 0; day < 7; day++) {
