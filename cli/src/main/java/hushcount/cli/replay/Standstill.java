@@ -15,7 +15,8 @@ final class Standstill {
     /** A checkpoint or a release may free room, so one look is not enough. */
     private static final int LOOKS = 8;
 
-    private record Progress(@Nullable Instant clock, @Nullable Instant published) {}
+    private record Progress(
+            @Nullable Instant clock, @Nullable Instant published) {}
 
     private final Path folder;
     private @Nullable Progress last;
@@ -34,7 +35,8 @@ final class Standstill {
         if (looks >= LOOKS) {
             throw new Failure(
                     lacksDisk
-                            ? "the disk of " + folder + " has too little room. Up to 2 GiB must stay free. Make room, or name"
+                            ? "the disk of " + folder
+                                    + " has too little room. Up to 2 GiB must stay free. Make room, or name"
                                     + " another folder with HUSHCOUNT_JAVA_OPTS=-Djava.io.tmpdir=FOLDER"
                             : "these events need more memory than this machine has");
         }

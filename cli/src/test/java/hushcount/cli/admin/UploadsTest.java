@@ -31,11 +31,16 @@ class UploadsTest {
         Path authorityKey = dir.resolve(Certificates.AUTHORITY_KEY);
         var sealed = new ByteArrayOutputStream();
         try (InputStream certificate = Files.newInputStream(dir.resolve(TlsFiles.AUTHORITY))) {
-            new BackupCipher(new byte[] {1}, CertificateFactory.getInstance("X.509").generateCertificate(certificate).getPublicKey())
+            new BackupCipher(
+                            new byte[] {1},
+                            CertificateFactory.getInstance("X.509")
+                                    .generateCertificate(certificate)
+                                    .getPublicKey())
                     .seal("day.plan", new ByteArrayInputStream(new byte[] {2}), sealed);
         }
         byte[] fileKey = BackupCipher.fileKey(
-                BackupCipher.encapsulation(new ByteArrayInputStream(sealed.toByteArray())).orElseThrow(),
+                BackupCipher.encapsulation(new ByteArrayInputStream(sealed.toByteArray()))
+                        .orElseThrow(),
                 Certificates.readKey(authorityKey));
 
         List<String> headers = new CopyOnWriteArrayList<>();
@@ -57,6 +62,8 @@ class UploadsTest {
         }
 
         assertThat(headers).isNotEmpty();
-        assertThat(headers).as("the headers that a proxy may log").doesNotContain(HexFormat.of().formatHex(fileKey));
+        assertThat(headers)
+                .as("the headers that a proxy may log")
+                .doesNotContain(HexFormat.of().formatHex(fileKey));
     }
 }

@@ -206,18 +206,25 @@ class OfflineIT {
         try {
             run.await(() -> Files.exists(work.resolve("out/2026-03-05T0000Z.ndjson")));
         } finally {
-            List<ProcessHandle> all = Stream.concat(run.process().descendants(), Stream.of(run.process().toHandle()))
+            List<ProcessHandle> all = Stream.concat(
+                            run.process().descendants(), Stream.of(run.process().toHandle()))
                     .toList();
             // Stopped first, or one could clean up after another.
-            new ProcessBuilder(Stream.concat(Stream.of("kill", "-STOP"), all.stream().map(one -> Long.toString(one.pid()))).toList())
+            new ProcessBuilder(Stream.concat(
+                                    Stream.of("kill", "-STOP"), all.stream().map(one -> Long.toString(one.pid())))
+                            .toList())
                     .start()
                     .waitFor();
             all.forEach(ProcessHandle::destroyForcibly);
-            Eventually.await("all have ended", () -> all.stream().allMatch(one -> one.info().command().isEmpty()));
+            Eventually.await(
+                    "all have ended",
+                    () -> all.stream().allMatch(one -> one.info().command().isEmpty()));
         }
 
         try (Stream<Path> left = Files.walk(temporary)) {
-            assertThat(left.filter(Files::isRegularFile)).as("the secrets that are left").noneMatch(file -> file.endsWith("node.json"));
+            assertThat(left.filter(Files::isRegularFile))
+                    .as("the secrets that are left")
+                    .noneMatch(file -> file.endsWith("node.json"));
         }
     }
 

@@ -17,13 +17,15 @@ class StandstillTest {
     @Test
     void aNodeThatStandsStillForLackOfRoomEndsTheCommand() {
         assertThatThrownBy(() -> watch(_ -> status(0, DISK))).hasMessageContaining("the disk of /scratch");
-        assertThatThrownBy(() -> watch(_ -> status(0, "n1: " + NodeMemory.IS_FULL))).hasMessageContaining("memory");
+        assertThatThrownBy(() -> watch(_ -> status(0, "n1: " + NodeMemory.IS_FULL)))
+                .hasMessageContaining("memory");
     }
 
     @Test
     void oneThatGetsOnOrRegainsRoomDoesNot() {
         assertThatCode(() -> watch(look -> status(look / 5, DISK))).doesNotThrowAnyException();
-        assertThatCode(() -> watch(look -> status(0, look % 5 == 0 ? "none" : DISK))).doesNotThrowAnyException();
+        assertThatCode(() -> watch(look -> status(0, look % 5 == 0 ? "none" : DISK)))
+                .doesNotThrowAnyException();
     }
 
     private static void watch(IntFunction<Status> statusAt) {

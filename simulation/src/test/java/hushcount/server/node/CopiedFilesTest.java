@@ -46,7 +46,8 @@ class CopiedFilesTest {
             Path original = Directories.create(root.resolve("original"));
             CopiedFiles.noteSettled(original);
             NodeDirectory moved = new NodeDirectory(Directories.create(root.resolve("n1")));
-            Files.writeString(Files.createDirectories(moved.data().resolve("raft/0")).resolve("snapshot"), "copied");
+            Files.writeString(
+                    Files.createDirectories(moved.data().resolve("raft/0")).resolve("snapshot"), "copied");
             for (Path note : Directories.list(original)) {
                 Files.write(moved.data().resolve(note.getFileName().toString()), Files.readAllBytes(note));
             }
@@ -55,7 +56,8 @@ class CopiedFilesTest {
             CopiedFiles.sync(moved);
             disk.losePower();
 
-            assertThat(Files.readString(disk.mount().resolve("n1/data/raft/0/snapshot"))).isEqualTo("copied");
+            assertThat(Files.readString(disk.mount().resolve("n1/data/raft/0/snapshot")))
+                    .isEqualTo("copied");
             return true;
         });
     }

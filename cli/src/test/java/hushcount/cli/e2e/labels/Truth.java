@@ -102,7 +102,8 @@ record Truth(
             List<Entry> tied = apart.stream()
                     .filter(other -> other.track().equals(one.track())
                             || other.artist().equals(one.artist())
-                            || (other.label().equals(one.label()) && other.released().equals(one.released())))
+                            || (other.label().equals(one.label())
+                                    && other.released().equals(one.released())))
                     .toList();
             apart.removeAll(tied);
             joined.addAll(tied);
