@@ -27,9 +27,6 @@ record Incidents(ControllerState state) {
     private static final String REMOVE = "remove-incident ";
 
     Decision add(Incident incident) {
-        if (state.topology().roster().level().admitsRelease5()) {
-            throw new Refusal(409, "Incidents need a finished upgrade. Run 'hushcount admin upgrade finalize' first.");
-        }
         if (incident.firstMinute() < 0
                 || incident.firstMinute() > incident.lastMinute()
                 || incident.lastMinute() == Integer.MAX_VALUE) {
@@ -82,10 +79,7 @@ record Incidents(ControllerState state) {
     /** The same, for one that covers some others. */
     ControllerState replace(List<Incident> covered, Incident incident) {
         Stream<Incident> others = state.schedule().incidents().stream().filter(other -> !covered.contains(other));
-        return state.topology().roster().level().admitsRelease5()
-                ? state
-                : become(inOrder(Stream.concat(others, Stream.of(incident))), "")
-                        .next();
+        return become(inOrder(Stream.concat(others, Stream.of(incident))), "").next();
     }
 
     /**
@@ -93,9 +87,6 @@ record Incidents(ControllerState state) {
      * the two audit logs tell apart. So this must come before they are merged.
      */
     ControllerState restore(List<Incident> saved, List<AuditEntry> savedAudit) {
-        if (state.topology().roster().level().admitsRelease5()) {
-            return state;
-        }
         List<Incident> own = state.schedule().incidents();
         Stream<Incident> kept = own.stream()
                 .filter(incident -> saved.contains(incident) || !wasRemoved(incident, state.audit(), savedAudit));
