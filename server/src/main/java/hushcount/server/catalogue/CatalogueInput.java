@@ -146,6 +146,9 @@ public record CatalogueInput(
             }
             previous = values;
         }
+        for (ListCells column : lists) {
+            column.requireNoUnsplitLists();
+        }
         out.end();
         return Stream.concat(lists.stream().flatMap(ListCells::notes), records.notes().stream())
                 .toList();
