@@ -4,10 +4,10 @@ import hushcount.formats.input.BadInputException;
 import hushcount.formats.input.KeyRecords;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class ListCells {
     /** Names have commas of their own, as "Tyler, The Creator" does, so a few cells prove nothing. */
     private static final int SUSPICIOUS_ONE_IN = 20;
+
     private static final int MOST_REMEMBERED = 10_000;
 
     private static final Pattern OTHER_SEPARATOR = Pattern.compile(", ?|; ?| ?\\| ?| / | feat\\. | ft\\. ");

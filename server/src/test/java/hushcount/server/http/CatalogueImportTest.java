@@ -165,7 +165,8 @@ class CatalogueImportTest extends WithStagedNode {
         assertThat(warnings("", file)).isEmpty();
         assertThat(warnings("", file + "trio,\"Earth, Wind & Fire\"\n")).contains("2 of 32", "--split 'artist=, '");
         assertThat(store("", file + "duet,\"Ada, Bo\"\n").refusal()).contains("Ada, Bo", "--split 'artist=, '");
-        assertThat(store("", "track,artist\nhit,Bo feat. Ada\nsolo,Ada").refusal()).contains("'artist= feat. '");
+        assertThat(store("", "track,artist\nhit,Bo feat. Ada\nsolo,Ada").refusal())
+                .contains("'artist= feat. '");
         assertThat(warnings("?split_artist=", file + "duet,\"Ada, Bo\"\n")).isEmpty();
         assertThat(warnings("", "track,album\nhit,Low Tide; Best Of")).contains("--split 'album=; '");
     }
