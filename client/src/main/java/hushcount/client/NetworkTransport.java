@@ -1,5 +1,6 @@
 package hushcount.client;
 
+import hushcount.env.Environment;
 import hushcount.rpc.RpcConnection;
 import hushcount.rpc.RpcException;
 import hushcount.wire.ByteWriter;
@@ -40,6 +41,9 @@ final class NetworkTransport implements Transport, AutoCloseable {
     private final @Nullable SSLContext tls;
     private final HttpRoutes http;
     private final Map<Node, RpcConnection> connections = new HashMap<>();
+    private final ReceiptHolder receipts = new ReceiptHolder(
+            Environment.SYSTEM,
+            (node, receipt, timeout) -> connection(node).call(Ingest.RECEIPT_METHOD, receipt, timeout));
     private Greeting greeting;
     private List<Node> nodes = List.of();
     private @Nullable RouteTable followed;
@@ -89,12 +93,12 @@ final class NetworkTransport implements Transport, AutoCloseable {
 
     @Override
     public CompletableFuture<byte[]> ingest(Node node, Payload request, Duration timeout) {
-        return connection(node).call(Ingest.METHOD, request, timeout);
+        return receipts.after(node, connection(node).call(Ingest.METHOD, request, timeout));
     }
 
     @Override
     public CompletableFuture<byte[]> relay(Node door, Payload envelope, Duration timeout) {
-        return connection(door).call(Envelope.METHOD, envelope, timeout);
+        return receipts.after(door, connection(door).call(Envelope.METHOD, envelope, timeout));
     }
 
     @Override
@@ -140,6 +144,7 @@ final class NetworkTransport implements Transport, AutoCloseable {
     @Override
     public synchronized void follow(RouteTable route) {
         followed = route;
+        receipts.follow(route);
         nodes = route.nodes();
         Set<Node> gone = new HashSet<>(connections.keySet());
         nodes.forEach(gone::remove);
@@ -149,6 +154,7 @@ final class NetworkTransport implements Transport, AutoCloseable {
     @Override
     public synchronized void close() {
         closed = true;
+        receipts.close();
         connections.values().forEach(RpcConnection::close);
     }
 }

@@ -160,7 +160,7 @@ final class Analyst {
             return api.releases().ofLatest(Release::minute);
         });
         world.check(
-                latest >= known,
+                latest >= known || world.isRollbackUnseen,
                 Promise.P3_WHOLE_AND_IN_ORDER,
                 () -> "the latest minute went back from " + Minutes.format(known) + " to " + Minutes.format(latest));
     }

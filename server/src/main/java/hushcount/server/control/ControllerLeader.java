@@ -1,5 +1,8 @@
 package hushcount.server.control;
 
+import hushcount.server.control.orders.ReceiptHalts;
+import hushcount.server.control.witness.ReceiptWait;
+import java.time.Duration;
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
 import hushcount.privacy.DayPlan;
@@ -88,6 +91,7 @@ final class ControllerLeader {
             KnownKeysDrafter drafter,
             LocalFiles files,
             Succession.Witness store,
+            Duration receiptWait,
             MarkWait.Marker marker) {}
 
     private final Environment env;
@@ -105,6 +109,7 @@ final class ControllerLeader {
     private final Succession succession;
     private final StoreCheck storeCheck;
     private final MarkWait markWait;
+    private final ReceiptWait receiptWait;
     private final StoreScouts scouts;
     private final PlanningRounds planning;
     private final Punctuality punctuality;
@@ -128,6 +133,7 @@ final class ControllerLeader {
         CapPlanner caps = new CapPlanner(env, office.counters(), nodeReports);
         rises = new RisePlanner(env, office.counters(), caps);
         punctuality = new Punctuality(steadyMillis());
+        receiptWait = new ReceiptWait(office.machine().state() == null ? Duration.ZERO : office.receiptWait());
         log = new WitnessedLog(env, office, nodeReports, roster);
         days = new DayPlanner(
                 env,
@@ -222,7 +228,9 @@ final class ControllerLeader {
         log.commit(storeCheck
                 .takeForgottenMinute(state().progress())
                 .flatMap(minute -> Calendar.noticeRollback(state(), minute, 0)));
-        Optional<ControllerState> agreeing = Calendar.agree(state(), nodeReports);
+        Optional<ControllerState> agreeing = receiptWait.holdsBack(state(), nodeReports, steadyMillis())
+                ? Optional.empty()
+                : Calendar.agree(state(), nodeReports);
         if (agreeing.isPresent()) {
             log.commit(salts.admit(state(), agreeing.get()));
         } else if (hasHeardAllThatRun()) {
@@ -296,7 +304,7 @@ final class ControllerLeader {
                 diagnosis.problems(),
                 null,
                 null);
-        status = diagnosis.withAbandonedDay(status);
+        status = ReceiptHalts.addTo(diagnosis.withAbandonedDay(status), state());
         return new ShrunkGroups(
                         state().topology(),
                         nodeReports,
@@ -345,7 +353,7 @@ final class ControllerLeader {
         }
         AuditEntry entry =
                 ruling.action() == null ? null : new AuditEntry(Instant.ofEpochMilli(now), operator, ruling.action());
-        log.commitOrder(ruling.next(), entry);
+        log.commitOrder(Calendar.namingNewRun(state(), ruling.next(), () -> env.secureRandom().nextLong()), entry);
         if (entry != null) {
             LOG.info("Operator {}: {}", entry.operator(), entry.action());
         }

@@ -1,5 +1,8 @@
 package hushcount.server.control;
 
+import hushcount.server.control.orders.ReceiptHalts;
+import hushcount.server.control.witness.ReceiptWait;
+import java.time.Instant;
 import hushcount.env.Environment;
 import hushcount.env.Urgency;
 import hushcount.formats.Json;
@@ -179,6 +182,8 @@ public final class ControllerService implements AutoCloseable {
         peers.register(PeerMethod.RESTORE_DAY, request -> restore(Json.read(request, Protocol.Restoration.class)));
         peers.register(PeerMethod.STORE_CATALOGUE, request -> store(Json.read(request, Protocol.NewCatalogue.class)));
         peers.register(PeerMethod.HALT_AS_COPIED, request -> haltAsCopied(Json.read(request, Long.class)));
+        peers.register(
+                PeerMethod.HALT_FOR_RECEIPT, request -> halt(Json.read(request, Protocol.UnhonouredReceipt.class)));
         peers.register(PeerMethod.AUDIT, request -> audit(Json.read(request, ControllerState.AuditEntry.class)));
         peers.register(PeerMethod.OFFLOAD_DAYS, request -> offload(Json.read(request, Protocol.Offload.class)));
         peers.register(PeerMethod.BACK_UP_CONTROLLER, _ -> backUp());
@@ -333,6 +338,10 @@ public final class ControllerService implements AutoCloseable {
         boolean skips = order.request() instanceof AdminRequest.SkipStoreCheck;
         long before = leader.state().version();
         Protocol.Outcome outcome = leader.carryOut(order.operator(), OrderEnvelope.of(order), admin -> {
+            TimeConfirmation time = new TimeConfirmation(peers, clock);
+            if (order.request() instanceof AdminRequest.SetClock(Instant now) && time.isNeededBy(admin)) {
+                return time.confirm(admin.state(), now);
+            }
             if (skips && leader.waitsForStore().isEmpty()) {
                 throw new Refusal(409, "No release waits for the object store.");
             }
@@ -394,6 +403,10 @@ public final class ControllerService implements AutoCloseable {
 
     private CompletableFuture<byte[]> haltAsCopied(long indexAtStart) {
         return ask(leader -> leader.carryOut("", admin -> CopiedFolders.halt(admin.state(), indexAtStart)));
+    }
+
+    private CompletableFuture<byte[]> halt(Protocol.UnhonouredReceipt receipt) {
+        return ask(leader -> leader.carryOut(receipt.producer(), admin -> ReceiptHalts.decide(admin.state(), receipt)));
     }
 
     private CompletableFuture<byte[]> restore(Protocol.Restoration order) {
@@ -523,6 +536,7 @@ public final class ControllerService implements AutoCloseable {
                             drafter,
                             files,
                             store,
+                            ReceiptWait.USUAL,
                             view -> storeNews.mark(view).whenComplete((_, _) -> worker.wake())),
                     rosters.current(),
                     reports);

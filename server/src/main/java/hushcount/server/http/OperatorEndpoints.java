@@ -217,7 +217,8 @@ final class OperatorEndpoints {
                 || request instanceof AdminRequest.RevokeToken) {
             releases.freshView();
         }
-        if (request instanceof AdminRequest.SetClock(Instant now)) {
+        if (request instanceof AdminRequest.SetClock(Instant now)
+                && releases.view().progress().testClockMillis() != 0) {
             Waiting.await(
                     Environment.SYSTEM,
                     awaitTime.apply(now.toEpochMilli()),

@@ -1,5 +1,6 @@
 package hushcount.server.ledger;
 
+import hushcount.server.ledger.protocol.AppliedPositions;
 import hushcount.env.Environment;
 import hushcount.server.admin.FailedAudit;
 import hushcount.server.catalogue.FrozenCatalogues;
@@ -133,6 +134,7 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
     private record InheritedAllowance(long bytes, long untilNanos) {}
 
     final Setting setting;
+    final AppliedPositions positions = new AppliedPositions();
 
     private final int shard;
     private final Surroundings surroundings;
@@ -408,6 +410,7 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
             if (outcome.isEmpty()) {
                 return NOT_APPLIED;
             }
+            positions.apply(entry.position());
             handOn(state, outcome.get());
             int heapBytes = bytes.length
                     + entry.days().stream()
@@ -666,6 +669,7 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
                 setting.limits.judging(),
                 committed.commit(files.reading()),
                 inherited);
+        positions.load(committed.position());
         loaded = new Loaded(committed, files, judge, new AuditRounds(files), new SealAudit(files, SMALL_SHARD_BYTES));
         publish(committed.standing(), committed.fenceFloor());
         judge.review();

@@ -28,6 +28,7 @@ public final class ProducerPort implements AutoCloseable {
                 ingest.producer(secret).ifPresent(token -> incompatible.refused(token.name(), reason)));
         port.registerWithToken(Ingest.METHOD, ingest::ingestBatches);
         port.registerWithToken(Envelope.METHOD, ingest::relayBatches);
+        port.registerWithToken(Ingest.RECEIPT_METHOD, ingest::exchangeReceipt);
         port.register(Ingest.ROUTE_METHOD, ingest::routeAfter);
     }
 

@@ -51,7 +51,7 @@ public record View(long version, Topology topology, Schedule schedule, Progress 
         if (minute < firstPossibleMinute()) {
             return Unreadable.NEVER;
         }
-        if (Minutes.day(minute) < schedule.firstRetainedDay()) {
+        if (Minutes.day(minute) < schedule.firstReadableDay()) {
             return Unreadable.PAST_RETENTION;
         }
         if (minute >= progress.nextMinute()) {
@@ -62,6 +62,10 @@ public record View(long version, Topology topology, Schedule schedule, Progress 
                         && minute <= newest.proof().minute());
         if (covering.isPresent()) {
             return covering.get();
+        }
+        if (newestOf(Minutes.day(minute)).filter(newest -> minute < newest.day().firstMinute()).isPresent()) {
+            // A backup that begins earlier has other releases of that day, and would be refused.
+            return Unreadable.ABANDONED;
         }
         return mayBeRestored(Minutes.day(minute)) || wasCutOff(minute) ? Unreadable.UNKNOWN : Unreadable.ABANDONED;
     }
@@ -86,6 +90,12 @@ public record View(long version, Topology topology, Schedule schedule, Progress 
         }
         int reached = Math.max(published.minute() + 1, Minutes.of(time.earliestOr(0)));
         return Math.min(progress.nextMinute(), reached);
+    }
+
+    /** As far as the releases show. An abandonment moves the next minute ahead of the clocks. */
+    public int lastMinuteThatHasBegun() {
+        Publication published = progress.published();
+        return published == null ? schedule.firstMinute() : published.minute() + 1;
     }
 
     /** Whether the minute was published, and is only on nodes that may yet return. */
@@ -115,9 +125,10 @@ public record View(long version, Topology topology, Schedule schedule, Progress 
                 || !schedule.unrecordedDays().isEmpty();
     }
 
-    /** It tells a rehearsal from the live cluster. A rehearsal stays halted until it gets ledgers of its own, which begin at another minute. */
+    /** It tells a rehearsal from the live cluster. A rehearsal stays halted until it gets ledgers of its own, and so another origin. */
     public String run() {
-        return Integer.toString(topology.origin().firstMinute());
+        Origin origin = topology.origin();
+        return origin.firstMinute() + (origin.run() == 0 ? "" : "-" + Long.toHexString(origin.run()));
     }
 
     /** With an unbroken history, the day on which the cluster was created. */

@@ -1,5 +1,6 @@
 package hushcount.server.http;
 
+import hushcount.server.settings.SettingsToml;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -275,6 +276,16 @@ class CatalogueTest extends WithStagedNode {
         assertThat(node.get("/v1/counts?" + HIT).status()).isEqualTo(503);
         node.post("operator", "/v1/catalogue/remove", "application/json", "{}");
         assertThat(node.get("/v1/counts?" + HIT).json().has("title")).isFalse();
+    }
+
+    @Test
+    void aCatalogueMayDescribeAFieldThatOnlyTheSettingsHaveYet() throws Exception {
+        node.post("operator", "/v1/catalogue/remove", "application/json", "{}");
+        String records = "isrc,artist,released\nGB1,Ada,2020-01-01\n";
+        assertThat(store("?field=isrc", records).refusal()).startsWith("400");
+
+        node.controller.settings = SettingsToml.parse("key = ['isrc', 'region']");
+        assertThat(store("?field=isrc", records).status()).isEqualTo(200);
     }
 
     @Test

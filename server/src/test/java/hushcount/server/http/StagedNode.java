@@ -1,5 +1,6 @@
 package hushcount.server.http;
 
+import hushcount.server.ingest.ReceiptDesk;
 import hushcount.env.Environment;
 import hushcount.fixtures.Loopback;
 import hushcount.formats.Json;
@@ -136,6 +137,14 @@ final class StagedNode implements AutoCloseable {
                 controller,
                 new FalliblePeers(),
                 this::judge,
+                new ReceiptDesk(
+                        Environment.SYSTEM.secureRandom(),
+                        config.genesis(),
+                        controller,
+                        peers,
+                        new ReceiptDesk.Ledgers(List::of, _ -> new CompletableFuture<>()),
+                        new ReceiptDesk.Controller(controller::freshView, _ -> new CompletableFuture<>()),
+                        registry),
                 registry);
         producers = new ProducerPort(config, address.host(), tls, ingest);
         api = new HttpApi(

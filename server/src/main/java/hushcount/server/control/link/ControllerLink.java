@@ -1,5 +1,6 @@
 package hushcount.server.control.link;
 
+import hushcount.server.control.state.ControllerState.AuditEntry;
 import hushcount.env.Clock;
 import hushcount.env.Environment;
 import hushcount.env.Urgency;
@@ -210,6 +211,14 @@ public final class ControllerLink implements ClusterView, ControllerClient, Auto
         return order(PeerMethod.STORE_CATALOGUE, catalogue);
     }
 
+    public CompletableFuture<JsonNode> halt(Protocol.UnhonouredReceipt receipt) {
+        return order(PeerMethod.HALT_FOR_RECEIPT, receipt);
+    }
+
+    public CompletableFuture<JsonNode> audit(AuditEntry entry) {
+        return order(PeerMethod.AUDIT, entry);
+    }
+
     public CompletableFuture<JsonNode> offload(Protocol.Offload days) {
         return order(PeerMethod.OFFLOAD_DAYS, days);
     }
@@ -251,7 +260,7 @@ public final class ControllerLink implements ClusterView, ControllerClient, Auto
         if (seen != null) {
             witness.record(
                     new Witness.Request(seen.progress().accountedMinute(), Witness.Adopt.NONE, Generations.NONE));
-            orders.handOver(entry -> order(PeerMethod.AUDIT, entry));
+            orders.handOver(this::audit);
         }
         return rosters.heartbeat().dividedBy(rosters.confirmed() ? 2 : 5);
     }

@@ -98,7 +98,7 @@ public record Administration(
             case AdminRequest.GiveUpDays() -> giveUpDays();
             case AdminRequest.DeclareLost order -> declareLost(order);
             case AdminRequest.DeclareMoved() -> declareMoved();
-            case AdminRequest.SkipStoreCheck() -> new StoreOrders(state, nodeReports).skipCheck();
+            case AdminRequest.SkipStoreCheck() -> new StoreOrders(state, nodeReports).skipCheck(nowMillis);
             case AdminRequest.TakeOverStore(int from) -> new StoreOrders(state, nodeReports).takeOver(from);
             case AdminRequest.Claim _ -> claim();
             case AdminRequest.Begin() -> begin();
@@ -128,13 +128,14 @@ public record Administration(
         if (order.shardsAreIn() && backup.longerIn(state.schedule()).isPresent()) {
             return new StoreOrders(state, nodeReports).cutBackTo(backup);
         }
-        ControllerState next = backup.restoreInto(state);
+        ControllerState next = backup.shownIfWhole(state, backup.restoreInto(state), order.shardsAreIn());
         if (backup.replacesClosingIn(state) && !order.shardsAreIn()) {
             throw new Refusal(
                     DayBackups.SHARDS_FIRST,
                     "The cluster keeps its shorter " + day + " until every counter shard of the longer one is in.");
         }
-        return new Decision(next, "restore " + day, Map.of("restored", day));
+        boolean isHidden = backup.day().number() < next.schedule().firstReadableDay();
+        return new Decision(next, isHidden ? null : "restore " + day, Map.of("restored", day));
     }
 
     public Decision store(Protocol.NewCatalogue order) {
@@ -310,6 +311,9 @@ public record Administration(
         if (!next.schedule().lost().equals(LostDays.NONE)) {
             next = next.with(next.schedule().withLostDaysGivenUp());
         }
+        if (next.schedule().firstReadableDay() > next.schedule().firstRetainedDay()) {
+            next = next.with(next.schedule().readableFrom(0));
+        }
         return next.equals(state) ? unchanged(answer) : new Decision(next, "give-up-days", answer);
     }
 
@@ -380,13 +384,13 @@ public record Administration(
         if (state.progress().without(Progress.Hold.UNBEGUN).halted()) {
             throw new Refusal(409, "The cluster is halted for another reason, which `hushcount status` gives.");
         }
-        return new Decision(state.progress().halted() ? Calendar.begin(state) : state, "begin", Map.of("begun", true));
+        return new Decision(state.progress().halted() ? OperatorsWord.takenUntil(nowMillis, Calendar.begin(state)) : state, "begin", Map.of("begun", true));
     }
 
     private Decision declareMoved() {
         Progress moved = state.progress().without(Progress.Hold.COPIED).without(Progress.Hold.UNVOUCHED);
         return new Decision(
-                state.progress().copied() ? state.with(moved) : state,
+                state.progress().copied() ? OperatorsWord.takenUntil(nowMillis, state.with(moved)) : state,
                 "declare-moved",
                 Map.of("halted", moved.halted()));
     }
@@ -433,12 +437,14 @@ public record Administration(
         ControllerState saved = Savepoints.fallBack(state, nodeReports);
         Publication kept = saved.progress().published();
         if (kept == null || kept.equals(state.progress().published())) {
-            return new Decision(Calendar.abandon(state, last, usable), "abandon-day " + named, answer);
+            // If it spares today, only the operator says that the lost cluster did not run on.
+            ControllerState abandoned = OperatorsWord.takenUntil(nowMillis, Calendar.abandon(state, last, usable));
+            return new Decision(OperatorsWord.afterLostController(abandoned), "abandon-day " + named, answer);
         }
         Map<String, String> withLoss = new HashMap<>(answer);
         withLoss.put("lost_after", Minutes.format(kept.minute()));
         return new Decision(
-                CutOffEnds.note(state, Calendar.abandon(saved, last, usable)),
+                OperatorsWord.afterLostController(CutOffEnds.note(state, Calendar.abandon(saved, last, usable))),
                 "abandon-day " + named + ", losing the releases after " + Minutes.format(kept.minute()),
                 withLoss);
     }

@@ -46,6 +46,7 @@ import org.jspecify.annotations.Nullable;
  * @param revoked as in {@link ControllerState}
  * @param formerRetention null in backups from before 5.0.0, where it is unknown
  * @param incidents none below level 6
+ * @param daysOnWord as in {@link Schedule}
  */
 public record ControllerBackup(
         Instant taken,
@@ -64,13 +65,15 @@ public record ControllerBackup(
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Instant joinSecretsFrom,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> revoked,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable FormerRetention formerRetention,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Incident> incidents) {
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Incident> incidents,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Integer> daysOnWord) {
     /** Releases before 5.0.0 forgot a revocation after so many more. */
     private static final int ONCE_KEPT_REVOCATIONS = 5000;
 
     public ControllerBackup {
         revoked = Objects.requireNonNullElse(revoked, List.of());
         incidents = Objects.requireNonNullElse(incidents, List.of());
+        daysOnWord = Objects.requireNonNullElse(daysOnWord, List.of());
         nodes = Objects.requireNonNullElse(nodes, List.of());
         leavingNodes = Objects.requireNonNullElse(leavingNodes, List.of());
     }
@@ -104,7 +107,8 @@ public record ControllerBackup(
                 state.topology().roster().certifiedFrom().get(AddressBook.JOIN_SECRETS),
                 List.copyOf(revoking.revoked()),
                 Retention.former(state).orElse(FormerRetention.NONE),
-                state.schedule().incidents());
+                state.schedule().incidents(),
+                state.schedule().daysOnWord());
     }
 
     /**
@@ -129,6 +133,7 @@ public record ControllerBackup(
                 .merged()
                 .map(next::with)
                 .orElse(next);
+        next = OperatorsWord.onRecord(next, daysOnWord);
         next = ExpiryGuard.afterRestoring(taken, withJoinSecretsRetired(withEarlierDaysInDoubt(next)), nowMillis);
         Progress claimed = state.progress().without(Progress.Hold.UNCLAIMED);
         boolean settingsReturn = !policy.settings().equals(state.policy().settings());

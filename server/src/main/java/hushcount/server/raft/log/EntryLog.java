@@ -1,5 +1,6 @@
 package hushcount.server.raft.log;
 
+import hushcount.server.store.SystemCalls;
 import static org.apache.ratis.proto.RaftProtos.LogEntryProto.LogEntryBodyCase.STATEMACHINELOGENTRY;
 
 import hushcount.env.Environment;
@@ -206,7 +207,11 @@ public final class EntryLog extends RaftLogBase {
             LogWriter.Place place = slot != null && slot.synced.isDone() ? slot.place : null;
             try {
                 if (place != null && at > checkedThrough) {
-                    checkedThrough = place.checkSegment().last();
+                    LogSegment segment = place.checkSegment();
+                    checkedThrough = segment.last();
+                    if (readsAll) {
+                        SystemCalls.dropFromCache(segment.file());
+                    }
                 }
                 if (place != null && readsAll) {
                     var _ = place.read(at);

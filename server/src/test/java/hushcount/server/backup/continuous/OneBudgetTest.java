@@ -1,5 +1,6 @@
 package hushcount.server.backup.continuous;
 
+import hushcount.server.control.orders.Auditing;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -120,6 +121,20 @@ class OneBudgetTest {
     }
 
     @Test
+    void aFormerFolderThatIsEmptiedAfterTheMoveStaysEmptyThroughARestart() {
+        Run run = new Run(genesis);
+        run.publish();
+        MemoryBucket former = run.folder();
+        run.moveTo(StoreAddress.parse("s3://counts/next?region=north"));
+        for (int minute = 0; minute < 3; minute++) {
+            run.publish();
+        }
+        former.objects.clear();
+        assertThat(new Run(run.state).publish()).isTrue();
+        assertThat(former.objects).isEmpty();
+    }
+
+    @Test
     void aFolderThatIsEmptiedDuringAMarkStaysItsWriters() {
         Run run = new Run(genesis);
         run.publish();
@@ -182,7 +197,7 @@ class OneBudgetTest {
             claim = new FolderClaim(of.clusterId(), marks);
             marker = new ReleaseMarker(Runnable::run, OneBudgetTest.this::folderAt, claim, marks);
             formerStores =
-                    new FormerStores(of.settings().store(), OneBudgetTest.this::folderAt, claim, marks, (_, _) -> {});
+                    new FormerStores(of.settings().store(), OneBudgetTest.this::folderAt, claim, marks, (_, _) -> {}, entry -> state = Auditing.add(state, entry).next());
         }
 
         MemoryBucket folder() {
