@@ -1,8 +1,5 @@
 package hushcount.server.control;
 
-import hushcount.server.control.orders.ReceiptHalts;
-import hushcount.server.control.witness.ReceiptWait;
-import java.time.Duration;
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
 import hushcount.privacy.DayPlan;
@@ -17,7 +14,9 @@ import hushcount.server.control.orders.Maintenance;
 import hushcount.server.control.orders.OrderEnvelope;
 import hushcount.server.control.orders.Outages;
 import hushcount.server.control.orders.Protocol.Outcome;
+import hushcount.server.control.orders.ReceiptHalts;
 import hushcount.server.control.orders.Ruling;
+import hushcount.server.control.orders.SourceWatch;
 import hushcount.server.control.orders.StoreOrders;
 import hushcount.server.control.orders.SurvivorCheck;
 import hushcount.server.control.orders.Upgrade;
@@ -40,6 +39,7 @@ import hushcount.server.control.release.Punctuality;
 import hushcount.server.control.release.Retention;
 import hushcount.server.control.reports.Heartbeat;
 import hushcount.server.control.reports.NodeReports;
+import hushcount.server.control.reports.WatermarkInbox;
 import hushcount.server.control.salt.SaltGuard;
 import hushcount.server.control.state.Change;
 import hushcount.server.control.state.ControllerMachine;
@@ -49,6 +49,7 @@ import hushcount.server.control.status.ClockWatch;
 import hushcount.server.control.status.Diagnosis;
 import hushcount.server.control.status.ShrunkGroups;
 import hushcount.server.control.witness.MarkWait;
+import hushcount.server.control.witness.ReceiptWait;
 import hushcount.server.control.witness.StoreCheck;
 import hushcount.server.control.witness.StoreScouts;
 import hushcount.server.control.witness.Succession;
@@ -59,6 +60,7 @@ import hushcount.server.raft.Replica;
 import hushcount.server.view.ClusterClock;
 import hushcount.server.view.Publication;
 import hushcount.server.view.Roster;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
@@ -114,6 +116,7 @@ final class ControllerLeader {
     private final PlanningRounds planning;
     private final Punctuality punctuality;
     private final Outages outages = new Outages();
+    private final SourceWatch sources = new SourceWatch(outages);
     private @Nullable Double lastReleaseLagSeconds;
     private long handOverAtMillis;
     private int handOvers;
@@ -174,7 +177,7 @@ final class ControllerLeader {
         log.commit(Fencing.lift(state(), office.leases()).filter(_ -> hasHeardAllThatRun()));
         log.commit(Fencing.reinstate(state(), nodeReports).filter(_ -> hasHeardAllThatRun()));
         OptionalLong now = now();
-        log.commit(outages.mark(state(), nodeReports, now, steadyMillis()));
+        log.commit(outages.mark(state(), nodeReports, now));
         log.commit(expiry.observe(state(), lagMillis(now), steadyMillis()));
         sendMark();
         if (log.commit(Calendar.publish(state(), nodeReports)
@@ -212,6 +215,19 @@ final class ControllerLeader {
         planning.runIfDue(lagMillis(now) >= 0 ? OptionalLong.of(awaitedMillis) : OptionalLong.empty());
         if (lagMillis(now) < 0) {
             standDownIfUnderMaintenance();
+        }
+    }
+
+    /** Confirms the watermarks unless nothing may be logged now, in which case their producers try again. */
+    void watchSources(WatermarkInbox.Taken watermarks)
+            throws ExecutionException, InterruptedException, TimeoutException {
+        OptionalLong now = now();
+        if (now.isPresent()
+                && !state().progress().halted()
+                && !state().topology().roster().level().admitsRelease6()
+                && hasHeardAllThatRun()) {
+            log.commit(sources.look(state(), watermarks.heard(), now.getAsLong(), steadyMillis()));
+            watermarks.confirm();
         }
     }
 
@@ -353,7 +369,10 @@ final class ControllerLeader {
         }
         AuditEntry entry =
                 ruling.action() == null ? null : new AuditEntry(Instant.ofEpochMilli(now), operator, ruling.action());
-        log.commitOrder(Calendar.namingNewRun(state(), ruling.next(), () -> env.secureRandom().nextLong()), entry);
+        log.commitOrder(
+                Calendar.namingNewRun(
+                        state(), ruling.next(), () -> env.secureRandom().nextLong()),
+                entry);
         if (entry != null) {
             LOG.info("Operator {}: {}", entry.operator(), entry.action());
         }

@@ -1,8 +1,5 @@
 package hushcount.server.control;
 
-import hushcount.server.control.orders.ReceiptHalts;
-import hushcount.server.control.witness.ReceiptWait;
-import java.time.Instant;
 import hushcount.env.Environment;
 import hushcount.env.Urgency;
 import hushcount.formats.Json;
@@ -20,6 +17,7 @@ import hushcount.server.control.orders.LeaseBook;
 import hushcount.server.control.orders.OrderEnvelope;
 import hushcount.server.control.orders.Protocol;
 import hushcount.server.control.orders.Protocol.Order;
+import hushcount.server.control.orders.ReceiptHalts;
 import hushcount.server.control.orders.StoreOrders;
 import hushcount.server.control.orders.SurvivorCheck;
 import hushcount.server.control.plan.KnownKeysDrafter;
@@ -27,10 +25,12 @@ import hushcount.server.control.reports.CounterRoom;
 import hushcount.server.control.reports.Heartbeat;
 import hushcount.server.control.reports.HeartbeatInbox;
 import hushcount.server.control.reports.NodeReports;
+import hushcount.server.control.reports.WatermarkInbox;
 import hushcount.server.control.salt.SaltKeeper;
 import hushcount.server.control.state.ControllerCopies;
 import hushcount.server.control.state.ControllerMachine;
 import hushcount.server.control.state.ControllerState;
+import hushcount.server.control.witness.ReceiptWait;
 import hushcount.server.control.witness.Succession;
 import hushcount.server.counter.query.CounterReader;
 import hushcount.server.peer.PeerMethod;
@@ -48,6 +48,7 @@ import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -103,6 +104,7 @@ public final class ControllerService implements AutoCloseable {
     private final ViewBoard board = new ViewBoard();
     private final LeaseBook leases;
     private final HeartbeatInbox heartbeats = new HeartbeatInbox();
+    private final WatermarkInbox watermarks = new WatermarkInbox();
     private final BlockingQueue<Question> questions = new ArrayBlockingQueue<>(MOST_WAITING_QUESTIONS);
     private final CopiedFolders copies;
     private final RosterOffers offers;
@@ -161,6 +163,7 @@ public final class ControllerService implements AutoCloseable {
         owners = new OwnersDesk(founding.genesis().clusterId(), founding.authority());
         this.worker = new Worker(env, "controller", Urgency.RELEASE, this::step);
         peers.register(PeerMethod.REPORT, this::hear);
+        peers.register(PeerMethod.WATERMARK, request -> asLeader(_ -> watermarks.add(request)));
         peers.register(PeerMethod.WATCH_VIEW, this::watch);
         peers.registerForNamedMembers(PeerMethod.FRESH_VIEW, this::freshView);
         peers.register(PeerMethod.VOUCH, this::vouch);
@@ -486,6 +489,7 @@ public final class ControllerService implements AutoCloseable {
         leadership = null;
         rowAllowance = RowAllowance.UNKNOWN;
         heartbeats.takeAll();
+        watermarks.takeAll().close();
         for (Question question = questions.poll(); question != null; question = questions.poll()) {
             question.answer().completeExceptionally(notLeading());
         }
@@ -547,6 +551,9 @@ public final class ControllerService implements AutoCloseable {
         List<Heartbeat> heard = heartbeats.takeAll();
         offers.note(heard);
         current.step(heard);
+        try (WatermarkInbox.Taken taken = watermarks.takeAll()) {
+            current.watchSources(taken);
+        }
         ControllerState state = machine.state();
         if (state != null && !heard.isEmpty()) {
             rowAllowance = CounterRoom.allowance(state.topology(), nodeReports);

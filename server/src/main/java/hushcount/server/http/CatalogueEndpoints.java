@@ -1,17 +1,13 @@
 package hushcount.server.http;
 
-import tools.jackson.databind.JsonNode;
-import hushcount.server.read.release.Waiting;
-import hushcount.server.settings.Settings;
-import hushcount.server.admin.ControllerClient;
-import hushcount.server.admin.AdminRequest;
-import hushcount.formats.Json;
 import hushcount.env.Environment;
-import java.time.Duration;
+import hushcount.formats.Json;
 import hushcount.formats.Minutes;
 import hushcount.formats.input.CsvHabit;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.WatchList;
+import hushcount.server.admin.AdminRequest;
+import hushcount.server.admin.ControllerClient;
 import hushcount.server.admin.Refusal;
 import hushcount.server.admin.Ticket;
 import hushcount.server.catalogue.Catalogue;
@@ -25,12 +21,15 @@ import hushcount.server.read.Access;
 import hushcount.server.read.Names;
 import hushcount.server.read.release.Releases;
 import hushcount.server.read.release.Room;
+import hushcount.server.read.release.Waiting;
+import hushcount.server.settings.Settings;
 import hushcount.server.view.Day;
 import hushcount.server.view.StoredCatalogue;
 import hushcount.server.view.View;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -43,9 +42,11 @@ import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
 import java.util.zip.Checksum;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /** Stores, updates, describes, searches and removes the catalogue. */
-record CatalogueEndpoints(Releases releases, Access access, CatalogueStore store, TicketDesk tickets, ControllerClient controller) {
+record CatalogueEndpoints(
+        Releases releases, Access access, CatalogueStore store, TicketDesk tickets, ControllerClient controller) {
     private static final int MOST_BODY_MEBIBYTES = 16 << 10;
     private static final int USUAL_NAMES = 20;
     private static final Duration FOR_CONTROLLER = Duration.ofSeconds(10);
@@ -188,7 +189,9 @@ record CatalogueEndpoints(Releases releases, Access access, CatalogueStore store
                 controller.admin(exchange.token().name(), new AdminRequest.ShowConfig(), null),
                 FOR_CONTROLLER,
                 "The controller did not answer. Try again.");
-        return Json.MAPPER.treeToValue(configuration.required("settings"), Settings.class).privacy();
+        return Json.MAPPER
+                .treeToValue(configuration.required("settings"), Settings.class)
+                .privacy();
     }
 
     /** Empty if no node has its file any more, or if it describes another field. */

@@ -1,7 +1,5 @@
 package hushcount.server.http;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.Base64;
 import hushcount.client.EventBuffer;
 import hushcount.formats.Json;
 import hushcount.formats.input.EventLayout;
@@ -17,11 +15,13 @@ import hushcount.wire.RouteTable;
 import hushcount.wire.Verdicts;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Base64;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.MimeTypes;
 import tools.jackson.core.JacksonException;

@@ -9,6 +9,7 @@ import hushcount.client.Transport;
 import hushcount.env.Environment;
 import hushcount.formats.Json;
 import hushcount.rpc.RpcHandler;
+import hushcount.server.admin.HeardWatermark;
 import hushcount.server.admin.Refusal;
 import hushcount.server.admin.TokenExpiry;
 import hushcount.server.identity.Genesis;
@@ -29,6 +30,7 @@ import hushcount.wire.Ingest;
 import hushcount.wire.Payload;
 import hushcount.wire.RouteTable;
 import hushcount.wire.Verdicts;
+import hushcount.wire.Watermark;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
@@ -75,6 +77,7 @@ public final class IngestService implements AutoCloseable {
     private final ClusterView views;
     private final Peers peers;
     private final RpcHandler ledger;
+    private final RpcHandler watermarks;
     private final ReceiptDesk receipts;
     private final CellDoor door;
     private final VerdictTotals totals;
@@ -93,6 +96,7 @@ public final class IngestService implements AutoCloseable {
             ClusterView views,
             Peers peers,
             RpcHandler ledger,
+            RpcHandler watermarks,
             ReceiptDesk receipts,
             PrometheusRegistry registry)
             throws IOException {
@@ -101,6 +105,7 @@ public final class IngestService implements AutoCloseable {
         this.views = views;
         this.peers = peers;
         this.ledger = ledger;
+        this.watermarks = watermarks;
         this.receipts = receipts;
         door = new CellDoor(env, peers, ledger);
         // The node that took them over HTTP counts these verdicts.
@@ -227,6 +232,14 @@ public final class IngestService implements AutoCloseable {
     public CompletableFuture<byte[]> relayBatches(String secret, byte[] envelope) {
         String source = producer(secret).orElseThrow().name();
         return door.handle(source, envelope, answers -> countAnswers(source, answers));
+    }
+
+    /** Answers a {@link Watermark} from the binary port. */
+    public CompletableFuture<byte[]> passWatermark(String secret, byte[] request) {
+        HeardWatermark heard = new HeardWatermark(producer(secret).orElseThrow().name(), Watermark.decode(request));
+        return view().topology().roster().level().admitsRelease6()
+                ? CompletableFuture.completedFuture(new byte[0])
+                : watermarks.handle(heard.encode());
     }
 
     /** Answers {@link Ingest#RECEIPT_METHOD}. */

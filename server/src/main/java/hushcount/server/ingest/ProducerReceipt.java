@@ -1,6 +1,5 @@
 package hushcount.server.ingest;
 
-import java.security.SecureRandom;
 import hushcount.server.identity.Genesis;
 import hushcount.server.ledger.LedgerPlaces.Place;
 import hushcount.server.ledger.protocol.Position;
@@ -11,6 +10,7 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

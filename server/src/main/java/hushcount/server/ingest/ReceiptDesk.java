@@ -1,9 +1,5 @@
 package hushcount.server.ingest;
 
-import java.security.SecureRandom;
-import io.prometheus.metrics.model.registry.PrometheusRegistry;
-import io.prometheus.metrics.core.metrics.Counter;
-import java.util.function.BinaryOperator;
 import hushcount.formats.Json;
 import hushcount.formats.Minutes;
 import hushcount.server.control.orders.Protocol.UnhonouredReceipt;
@@ -15,6 +11,9 @@ import hushcount.server.peer.Peers;
 import hushcount.server.view.ClusterView;
 import hushcount.server.view.Progress;
 import hushcount.server.view.View;
+import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -23,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -50,7 +50,14 @@ public final class ReceiptDesk {
     private final Controller controller;
     private final Counter issued;
 
-    public ReceiptDesk(SecureRandom random, Genesis genesis, ClusterView views, Peers peers, Ledgers ledgers, Controller controller, PrometheusRegistry registry) {
+    public ReceiptDesk(
+            SecureRandom random,
+            Genesis genesis,
+            ClusterView views,
+            Peers peers,
+            Ledgers ledgers,
+            Controller controller,
+            PrometheusRegistry registry) {
         issued = Counter.builder()
                 .withoutExemplars()
                 .name("hushcount_receipts_total")

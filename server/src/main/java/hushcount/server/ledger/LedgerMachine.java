@@ -1,6 +1,5 @@
 package hushcount.server.ledger;
 
-import hushcount.server.ledger.protocol.AppliedPositions;
 import hushcount.env.Environment;
 import hushcount.server.admin.FailedAudit;
 import hushcount.server.catalogue.FrozenCatalogues;
@@ -10,6 +9,7 @@ import hushcount.server.ledger.files.Capture;
 import hushcount.server.ledger.files.ShardFiles;
 import hushcount.server.ledger.leader.Heirs;
 import hushcount.server.ledger.leader.Proposer;
+import hushcount.server.ledger.protocol.AppliedPositions;
 import hushcount.server.ledger.protocol.Committed;
 import hushcount.server.ledger.protocol.JudgedEntry;
 import hushcount.server.ledger.protocol.MismatchException;

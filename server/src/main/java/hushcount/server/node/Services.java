@@ -184,7 +184,7 @@ public final class Services implements AutoCloseable {
                     new ReceiptDesk.Controller(link::freshView, link::halt),
                     metrics);
             ingest = running.keep(
-                    new IngestService(env, genesis, directory, link, anyCell, ledger::ingest, receipts, metrics));
+                    new IngestService(env, genesis, directory, link, anyCell, ledger::ingest, link::passWatermark, receipts, metrics));
             controller.beforeJoining(ingest.bookmarks()::catchUpToJoin);
             running.keep(new Worker(env, "bookmarks", this::keepBookmarksUp)).start();
             tokens = new LastKnownTokens(directory.knownTokens(), genesis.tokens());
@@ -199,7 +199,7 @@ public final class Services implements AutoCloseable {
                     () -> report(List.of()),
                     () -> copier.fetchedBytes() + counter.catchUpSteps(),
                     () -> ledger.isLoading() || counter.isLoading());
-            catalogue = new SharedCatalogue(files, link, disk);
+            catalogue = new SharedCatalogue(env, files, link, disk);
             soundness = new Soundness(env, peers, link, () -> report(List.of()));
             backups = new SealedBackups(
                     env,

@@ -110,7 +110,12 @@ public final class PrivacyReport {
         // A cluster that lost every disk may not know when it began.
         int firstCharged =
                 from == null ? earliest : view.schedule().firstPossibleMinute() == 0 ? from : Math.max(from, earliest);
-        return account(view, from != null && mayLackImports ? from : firstCharged, firstCharged, to, from == null && mayHaveForgotten);
+        return account(
+                view,
+                from != null && mayLackImports ? from : firstCharged,
+                firstCharged,
+                to,
+                from == null && mayHaveForgotten);
     }
 
     /**

@@ -92,7 +92,8 @@ public final class SystemCalls {
 
     /** Has the next read of a file come from the disk, as far as its pages are written and not mapped. The cache would hide rot. */
     public static void dropFromCache(Path file) {
-        var _ = askOpened(file, (opened, _) -> (int) NativeMemory.call(Linux.FADVISE, opened, 0L, 0L, FADV_DONTNEED) == 0);
+        var _ = askOpened(
+                file, (opened, _) -> (int) NativeMemory.call(Linux.FADVISE, opened, 0L, 0L, FADV_DONTNEED) == 0);
     }
 
     /** Linked at first use, since other systems lack them or give them another meaning. */

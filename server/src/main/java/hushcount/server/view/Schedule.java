@@ -1,8 +1,8 @@
 package hushcount.server.view;
 
-import com.fasterxml.jackson.annotation.Nulls;
-import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Parameters;
 import hushcount.server.settings.StoreSettings;
@@ -52,7 +52,9 @@ public record Schedule(
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Incident> incidents,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable StagedImport importing,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Integer> daysOnWord,
-        @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_DEFAULT) int hiddenBefore) {
+
+        @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+        int hiddenBefore) {
     /** Days that follow each other under the same parameters. */
     public record Spending(int firstDay, int lastDay, Parameters parameters) {}
 

@@ -1,6 +1,5 @@
 package hushcount.server.http;
 
-import hushcount.server.settings.Settings;
 import hushcount.formats.Json;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Calibration;
@@ -15,6 +14,7 @@ import hushcount.server.admin.Ticket;
 import hushcount.server.identity.NodeAddress;
 import hushcount.server.identity.Token;
 import hushcount.server.settings.Lateness;
+import hushcount.server.settings.Settings;
 import hushcount.server.tls.OwnersProof;
 import hushcount.server.view.Day;
 import hushcount.server.view.Incident;

@@ -93,6 +93,7 @@ final class StagedNode implements AutoCloseable {
     final List<Long> awaitedTimes = new CopyOnWriteArrayList<>();
     final List<String> problems = new CopyOnWriteArrayList<>();
     volatile Set<Impairment> impairments = Set.of();
+    volatile boolean hasStoppedLedger;
     final NodeAddress address;
     final String url;
     final HttpClient client;
@@ -137,6 +138,7 @@ final class StagedNode implements AutoCloseable {
                 controller,
                 new FalliblePeers(),
                 this::judge,
+                _ -> CompletableFuture.completedFuture(new byte[0]),
                 new ReceiptDesk(
                         Environment.SYSTEM.secureRandom(),
                         config.genesis(),
@@ -183,6 +185,11 @@ final class StagedNode implements AutoCloseable {
         @Override
         public CompletableFuture<Set<Impairment>> impairmentsToDeclare() {
             return CompletableFuture.completedFuture(impairments);
+        }
+
+        @Override
+        public boolean hasStoppedLedger() {
+            return hasStoppedLedger;
         }
 
         @Override

@@ -1,6 +1,5 @@
 package hushcount.server.ingest;
 
-import java.security.SecureRandom;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.server.identity.Genesis;
@@ -8,6 +7,7 @@ import hushcount.server.identity.NodeAddress;
 import hushcount.server.ledger.LedgerPlaces.Place;
 import hushcount.server.ledger.protocol.Position;
 import hushcount.server.settings.Settings;
+import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;

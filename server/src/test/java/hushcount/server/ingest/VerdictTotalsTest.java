@@ -3,7 +3,6 @@ package hushcount.server.ingest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.env.Environment;
-import hushcount.fixtures.KnownBug;
 import hushcount.formats.Minutes;
 import hushcount.rpc.RpcHandler;
 import hushcount.server.identity.Genesis;

@@ -15,7 +15,10 @@ import org.junit.jupiter.api.io.TempDir;
 class SystemCallsTest {
     @Test
     void aSyncedFileLeavesThePageCache(@TempDir Path folder) throws IOException {
-        assumeTrue(Set.of("ext4", "xfs", "btrfs").contains(Files.getFileStore(folder).type()), "a disk");
+        assumeTrue(
+                Set.of("ext4", "xfs", "btrfs")
+                        .contains(Files.getFileStore(folder).type()),
+                "a disk");
         Path file = Files.write(folder.resolve("segment"), new byte[4 << 20]);
         Directories.sync(file);
 

@@ -1,6 +1,5 @@
 package hushcount.server.backup.continuous;
 
-import java.time.Instant;
 import hushcount.formats.Minutes;
 import hushcount.server.bucket.Bucket;
 import hushcount.server.control.orders.SettingsHistory;
@@ -11,6 +10,7 @@ import hushcount.server.settings.StoreSettings;
 import hushcount.server.view.Publication;
 import hushcount.server.view.View;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -71,7 +71,8 @@ final class FormerStores {
         if (!state.audit().equals(auditRead)) {
             auditRead = state.audit();
             departures = SettingsHistory.departuresIn(auditRead, firstStore).stream()
-                    .filter(departure -> auditRead.stream().noneMatch(entry -> entry.action().equals(endOf(departure))))
+                    .filter(departure ->
+                            auditRead.stream().noneMatch(entry -> entry.action().equals(endOf(departure))))
                     .toList();
         }
         StoreSettings present = state.schedule().store();

@@ -1,9 +1,7 @@
 package hushcount.server.control.clock;
 
-import hushcount.formats.Json;
-import java.util.stream.Stream;
-import java.util.function.LongSupplier;
 import hushcount.env.Clock;
+import hushcount.formats.Json;
 import hushcount.server.control.clock.ClockSample.Standing;
 import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
@@ -21,9 +19,11 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 
 /**
  * The time that most of a group's clocks have reached: the median of three, or the lower of two. A peer's reading is

@@ -211,6 +211,10 @@ public final class ControllerLink implements ClusterView, ControllerClient, Auto
         return order(PeerMethod.STORE_CATALOGUE, catalogue);
     }
 
+    public CompletableFuture<byte[]> passWatermark(byte[] heard) {
+        return leader.watermark(heard);
+    }
+
     public CompletableFuture<JsonNode> halt(Protocol.UnhonouredReceipt receipt) {
         return order(PeerMethod.HALT_FOR_RECEIPT, receipt);
     }

@@ -1,6 +1,5 @@
 package hushcount.server.control.orders;
 
-import java.util.Map;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
@@ -11,6 +10,7 @@ import hushcount.server.admin.Ticket;
 import hushcount.server.identity.Token;
 import hushcount.server.peer.PeerMethod;
 import java.time.Instant;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;

@@ -31,7 +31,8 @@ public final class ReceiptHalts {
     /** Names the loss for as long as the halt lasts. */
     public static Status addTo(Status status, ControllerState state) {
         return state.audit().reversed().stream()
-                .takeWhile(entry -> state.progress().rolledBack() && !entry.action().startsWith("abandon-day"))
+                .takeWhile(entry ->
+                        state.progress().rolledBack() && !entry.action().startsWith("abandon-day"))
                 .filter(entry -> entry.action().startsWith(ACTION))
                 .findFirst()
                 .map(entry -> status.withProblem("the producer " + entry.operator() + " " + entry.action()))

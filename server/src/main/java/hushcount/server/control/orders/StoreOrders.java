@@ -148,7 +148,10 @@ public record StoreOrders(ControllerState state, NodeReports nodeReports) {
 
     /** It is only put on record here. The leader carries it out. */
     Decision skipCheck(long nowMillis) {
-        return new Decision(OperatorsWord.takenUntil(nowMillis, state.with(state.policy())), "skip-store-check", Map.of("skipped", true));
+        return new Decision(
+                OperatorsWord.takenUntil(nowMillis, state.with(state.policy())),
+                "skip-store-check",
+                Map.of("skipped", true));
     }
 
     /** The store may go only once the nodes have reported a copy of every day. */

@@ -55,7 +55,8 @@ public final class AppliedPositions {
         if (sought.isAfter(newest)) {
             return Finding.NOT_YET;
         }
-        if (gaps.stream().anyMatch(gap -> sought.isAfter(gap.after()) && gap.before().isAfter(sought))) {
+        if (gaps.stream()
+                .anyMatch(gap -> sought.isAfter(gap.after()) && gap.before().isAfter(sought))) {
             return Finding.LOST;
         }
         return knownFrom.isAfter(sought) ? Finding.FORGOTTEN : Finding.PASSED;

@@ -1,6 +1,5 @@
 package hushcount.server.raft.log;
 
-import hushcount.server.store.SystemCalls;
 import static org.apache.ratis.proto.RaftProtos.LogEntryProto.LogEntryBodyCase.STATEMACHINELOGENTRY;
 
 import hushcount.env.Environment;
@@ -9,6 +8,7 @@ import hushcount.server.raft.Tuning;
 import hushcount.server.raft.log.EntryIndex.Slot;
 import hushcount.server.store.DamagedFileException;
 import hushcount.server.store.HeapShares;
+import hushcount.server.store.SystemCalls;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;

@@ -1,8 +1,8 @@
 package hushcount.server.raft.log;
 
-import hushcount.server.store.SystemCalls;
 import hushcount.server.raft.ReplicatedMachine;
 import hushcount.server.store.Manifest;
+import hushcount.server.store.SystemCalls;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

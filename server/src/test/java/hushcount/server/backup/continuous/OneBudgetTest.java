@@ -1,6 +1,5 @@
 package hushcount.server.backup.continuous;
 
-import hushcount.server.control.orders.Auditing;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,6 +8,7 @@ import hushcount.formats.Minutes;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.control.PaperCluster;
 import hushcount.server.control.orders.Administration;
+import hushcount.server.control.orders.Auditing;
 import hushcount.server.control.orders.StoreOrders;
 import hushcount.server.control.release.Calendar;
 import hushcount.server.control.reports.NodeReports;
@@ -196,8 +196,13 @@ class OneBudgetTest {
                     .orElse(from);
             claim = new FolderClaim(of.clusterId(), marks);
             marker = new ReleaseMarker(Runnable::run, OneBudgetTest.this::folderAt, claim, marks);
-            formerStores =
-                    new FormerStores(of.settings().store(), OneBudgetTest.this::folderAt, claim, marks, (_, _) -> {}, entry -> state = Auditing.add(state, entry).next());
+            formerStores = new FormerStores(
+                    of.settings().store(),
+                    OneBudgetTest.this::folderAt,
+                    claim,
+                    marks,
+                    (_, _) -> {},
+                    entry -> state = Auditing.add(state, entry).next());
         }
 
         MemoryBucket folder() {

@@ -1,11 +1,11 @@
 package hushcount.server.control.clock;
 
-import hushcount.server.peer.PeerMethod;
-import hushcount.formats.Json;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.env.Clock;
+import hushcount.formats.Json;
 import hushcount.rpc.RpcHandler;
+import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
 import java.time.Duration;
 import java.util.HashMap;
@@ -350,7 +350,9 @@ class ClockLeapTest {
         @Override
         public CompletableFuture<byte[]> call(Lane lane, String node, int method, byte[] request, Duration timeout) {
             Machine peer = machines.get(node);
-            return peer == null ? new CompletableFuture<>() : peer.handlers.get(method).handle(request);
+            return peer == null
+                    ? new CompletableFuture<>()
+                    : peer.handlers.get(method).handle(request);
         }
 
         @Override

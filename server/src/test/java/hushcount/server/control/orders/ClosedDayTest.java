@@ -1,7 +1,5 @@
 package hushcount.server.control.orders;
 
-import hushcount.server.view.LostDays;
-import hushcount.server.view.Schedule;
 import static hushcount.server.control.PaperCluster.FIRST_MINUTE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -23,8 +21,10 @@ import hushcount.server.read.release.Releases;
 import hushcount.server.read.release.Room;
 import hushcount.server.read.release.Timeline;
 import hushcount.server.settings.Settings;
+import hushcount.server.view.LostDays;
 import hushcount.server.view.Origin;
 import hushcount.server.view.Roster;
+import hushcount.server.view.Schedule;
 import hushcount.server.view.View;
 import hushcount.server.view.View.Unreadable;
 import java.util.Collections;
@@ -121,7 +121,9 @@ class ClosedDayTest {
         assertThat(standing(LAST_OF_DAY))
                 .as("an erased day whose shards are not in yet")
                 .isEqualTo(Unreadable.PAST_RETENTION);
-        assertThat(cluster.state.schedule().firstRetainedDay()).as("for the counters").isEqualTo(DAY);
+        assertThat(cluster.state.schedule().firstRetainedDay())
+                .as("for the counters")
+                .isEqualTo(DAY);
 
         cluster.commit(new Administration(
                         cluster.state, cluster.nodeReports, Minutes.startMillis(now), false, (_, _) -> Optional.empty())

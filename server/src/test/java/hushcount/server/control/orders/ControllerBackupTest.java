@@ -601,7 +601,8 @@ class ControllerBackupTest {
             }
             case "declare-controller-lost" -> {
                 recreateAtNoonOf(0);
-                ControllerState halted = Calendar.rescue(cluster.state, cluster.state.topology().roster());
+                ControllerState halted =
+                        Calendar.rescue(cluster.state, cluster.state.topology().roster());
                 cluster.commit(halted.withAudit(List.of(new AuditEntry(Instant.ofEpochMilli(now), "n1", order))));
                 abandonNaming(0);
             }

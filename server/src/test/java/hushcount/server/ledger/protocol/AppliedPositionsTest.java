@@ -54,7 +54,9 @@ class AppliedPositionsTest {
         List<Position> history = new ArrayList<>();
         Position last = start;
         while (history.size() < entries) {
-            last = last.equals(Position.START) || random.nextInt(5) == 0 ? last.nextEpoch(random.nextInt()) : last.next();
+            last = last.equals(Position.START) || random.nextInt(5) == 0
+                    ? last.nextEpoch(random.nextInt())
+                    : last.next();
             history.add(last);
         }
         return history;

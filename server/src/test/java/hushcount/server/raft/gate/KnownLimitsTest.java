@@ -1,16 +1,12 @@
 package hushcount.server.raft.gate;
 
-import static hushcount.server.raft.host.TestGroup.SMALL;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.fixtures.Eventually;
 import hushcount.fixtures.KnownBug;
 import hushcount.server.raft.host.Rig;
 import hushcount.server.raft.host.TestGroup;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
