@@ -1,6 +1,5 @@
 package hushcount.server.ingest;
 
-import hushcount.formats.Minutes;
 import hushcount.client.EventBuffer;
 import hushcount.client.IngestEngine;
 import hushcount.client.IngestException;
@@ -8,6 +7,7 @@ import hushcount.client.Limits;
 import hushcount.client.Transport;
 import hushcount.env.Environment;
 import hushcount.formats.Json;
+import hushcount.formats.Minutes;
 import hushcount.rpc.RpcHandler;
 import hushcount.server.admin.HeardWatermark;
 import hushcount.server.admin.Refusal;

@@ -8,7 +8,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** Where this node's copies stand in their shards' histories, and whether those have passed a place that some copy once stood at. */
 public final class LedgerPlaces {
-    /** @param rescue the shard's last one. Each begins a history of its own. */
+    /** A position counts only under the shard's last rescue, since each rescue begins a history of its own. */
     public record Place(int shard, long rescue, Position position) {}
 
     private final Map<Integer, Copy> copies;

@@ -1,9 +1,8 @@
 package hushcount.server.node;
 
-import hushcount.server.ingest.ReceiptDesk;
-import hushcount.formats.Minutes;
 import hushcount.env.Environment;
 import hushcount.env.Urgency;
+import hushcount.formats.Minutes;
 import hushcount.server.admin.NodeRelease;
 import hushcount.server.admin.NodeReport;
 import hushcount.server.backup.SealedBackups;
@@ -30,6 +29,7 @@ import hushcount.server.identity.Genesis;
 import hushcount.server.identity.NodeConfig;
 import hushcount.server.identity.NodeDirectory;
 import hushcount.server.ingest.IngestService;
+import hushcount.server.ingest.ReceiptDesk;
 import hushcount.server.ledger.LedgerLimits;
 import hushcount.server.ledger.LedgerService;
 import hushcount.server.peer.AddressBook;
@@ -183,8 +183,8 @@ public final class Services implements AutoCloseable {
                     new ReceiptDesk.Ledgers(ledger.places()::present, ledger.places()::find),
                     new ReceiptDesk.Controller(link::freshView, link::halt),
                     metrics);
-            ingest = running.keep(
-                    new IngestService(env, genesis, directory, link, anyCell, ledger::ingest, link::passWatermark, receipts, metrics));
+            ingest = running.keep(new IngestService(
+                    env, genesis, directory, link, anyCell, ledger::ingest, link::passWatermark, receipts, metrics));
             controller.beforeJoining(ingest.bookmarks()::catchUpToJoin);
             running.keep(new Worker(env, "bookmarks", this::keepBookmarksUp)).start();
             tokens = new LastKnownTokens(directory.knownTokens(), genesis.tokens());

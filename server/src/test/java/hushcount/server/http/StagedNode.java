@@ -1,6 +1,5 @@
 package hushcount.server.http;
 
-import hushcount.server.ingest.ReceiptDesk;
 import hushcount.env.Environment;
 import hushcount.fixtures.Loopback;
 import hushcount.formats.Json;
@@ -16,6 +15,7 @@ import hushcount.server.identity.NodeDirectory;
 import hushcount.server.identity.Role;
 import hushcount.server.identity.Token;
 import hushcount.server.ingest.IngestService;
+import hushcount.server.ingest.ReceiptDesk;
 import hushcount.server.node.ProducerPort;
 import hushcount.server.peer.PeerNetwork;
 import hushcount.server.peer.Peers;

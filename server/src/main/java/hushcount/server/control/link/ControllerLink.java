@@ -1,6 +1,5 @@
 package hushcount.server.control.link;
 
-import hushcount.server.control.state.ControllerState.AuditEntry;
 import hushcount.env.Clock;
 import hushcount.env.Environment;
 import hushcount.env.Urgency;
@@ -17,6 +16,7 @@ import hushcount.server.control.orders.OfflineOrders;
 import hushcount.server.control.orders.Protocol;
 import hushcount.server.control.orders.Protocol.Order;
 import hushcount.server.control.orders.Protocol.Outcome;
+import hushcount.server.control.state.ControllerState.AuditEntry;
 import hushcount.server.control.witness.Generations;
 import hushcount.server.control.witness.OutsideWitness;
 import hushcount.server.control.witness.StartCheck;
