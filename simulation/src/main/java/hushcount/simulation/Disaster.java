@@ -1,8 +1,5 @@
 package hushcount.simulation;
 
-import java.util.stream.Collectors;
-import java.util.Objects;
-import java.util.Map;
 import hushcount.formats.Minutes;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.admin.Refusal;
@@ -18,7 +15,10 @@ import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** What stops releases until the operator takes one of the ways out in docs/reference/recovery.md. It needs a test clock. */
@@ -221,9 +221,8 @@ public enum Disaster {
         });
         awaitHalt(stage);
         stage.world().isRollbackUnseen = false;
-        Status status = stage.cluster().insist("the status", () -> stage.cluster()
-                .status()
-                .orElseThrow(() -> new Refusal(503, "no leader")));
+        Status status = stage.cluster()
+                .insist("the status", () -> stage.cluster().status().orElseThrow(() -> new Refusal(503, "no leader")));
         stage.world()
                 .check(
                         status.problems().stream().anyMatch(problem -> problem.contains("showed a receipt")),

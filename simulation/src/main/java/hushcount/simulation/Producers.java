@@ -1,9 +1,9 @@
 package hushcount.simulation;
 
-import hushcount.client.ReceiptHolder;
 import hushcount.client.EventBuffer;
 import hushcount.client.IngestEngine;
 import hushcount.client.Limits;
+import hushcount.client.ReceiptHolder;
 import hushcount.client.Transport;
 import hushcount.server.ingest.IngestService;
 import hushcount.server.peer.Peers;
@@ -56,10 +56,7 @@ final class Producers implements AutoCloseable {
                             Peers.Lane.REQUESTS, node.id(), SimulatedNode.RECEIPT_METHOD, receipt, timeout));
             holders.add(holder);
             engines.add(new IngestEngine(
-                    process,
-                    new Link(endpoint, holder, route),
-                    route,
-                    new Limits(Limits.DEFAULT_MEMORY_BYTES, null)));
+                    process, new Link(endpoint, holder, route), route, new Limits(Limits.DEFAULT_MEMORY_BYTES, null)));
         }
     }
 
@@ -173,8 +170,14 @@ final class Producers implements AutoCloseable {
 
         @Override
         public CompletableFuture<byte[]> ingest(RouteTable.Node node, Payload request, Duration timeout) {
-            return receipts.after(node, endpoint.call(
-                    Peers.Lane.REQUESTS, node.id(), SimulatedNode.INGEST_METHOD, request.toByteArray(), timeout));
+            return receipts.after(
+                    node,
+                    endpoint.call(
+                            Peers.Lane.REQUESTS,
+                            node.id(),
+                            SimulatedNode.INGEST_METHOD,
+                            request.toByteArray(),
+                            timeout));
         }
 
         @Override
@@ -182,8 +185,14 @@ final class Producers implements AutoCloseable {
             if (!doors.contains(door.id())) {
                 doors.add(door.id());
             }
-            return receipts.after(door, endpoint.call(
-                    Peers.Lane.REQUESTS, door.id(), SimulatedNode.ENVELOPE_METHOD, envelope.toByteArray(), timeout));
+            return receipts.after(
+                    door,
+                    endpoint.call(
+                            Peers.Lane.REQUESTS,
+                            door.id(),
+                            SimulatedNode.ENVELOPE_METHOD,
+                            envelope.toByteArray(),
+                            timeout));
         }
 
         @Override

@@ -50,7 +50,14 @@ final class SimulatedNode {
     static final int ENVELOPE_METHOD = 252;
     static final int RECEIPT_METHOD = 254;
     static final Map<Integer, String> PRODUCER_METHODS = Map.of(
-            INGEST_METHOD, "producer_ingest", ROUTE_METHOD, "producer_route", ENVELOPE_METHOD, "producer_envelope", RECEIPT_METHOD, "producer_receipt");
+            INGEST_METHOD,
+            "producer_ingest",
+            ROUTE_METHOD,
+            "producer_route",
+            ENVELOPE_METHOD,
+            "producer_envelope",
+            RECEIPT_METHOD,
+            "producer_receipt");
     static final String PRODUCER_TOKEN = "producer";
 
     private static final String DATA = "data";

@@ -25,7 +25,20 @@ class ReceiptsTest {
     void theClusterHaltsBeforeItPublishesAndNamesTheLoss(Disaster rollback, int nodes, long seed) {
         Instant noon = Instant.parse("2027-03-01T12:00:00Z");
         var scenario = new Scenario(
-                seed, nodes, 3, true, noon, "", 4L << 30, 1 << 14, 2, 80, Duration.ofSeconds(8), List.of(), rollback, null);
+                seed,
+                nodes,
+                3,
+                true,
+                noon,
+                "",
+                4L << 30,
+                1 << 14,
+                2,
+                80,
+                Duration.ofSeconds(8),
+                List.of(),
+                rollback,
+                null);
 
         Outcome outcome = Simulation.run(scenario, _ -> {});
 

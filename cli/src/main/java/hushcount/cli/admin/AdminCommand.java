@@ -406,9 +406,12 @@ public final class AdminCommand {
         answer.required("losses").forEach(loss -> System.out.println("Incomplete: " + loss.asString()));
     }
 
-    @Command(name = "clock", header = "Confirm the time, or move a test cluster's clock forward.",
-            description = "Nodes that start with clocks over five minutes apart go by the earliest, until the clocks agree"
-                    + " or you give the time. The clocks that show it are then taken as right.")
+    @Command(
+            name = "clock",
+            header = "Confirm the time, or move a test cluster's clock forward.",
+            description =
+                    "Nodes that start with clocks over five minutes apart go by the earliest, until the clocks agree"
+                            + " or you give the time. The clocks that show it are then taken as right.")
     void clock(@Parameters(paramLabel = "TIME", description = "Such as 2026-03-05T23:01:00Z.") Instant now)
             throws IOException {
         request(new AdminRequest.SetClock(now));

@@ -1,6 +1,5 @@
 package hushcount.cli.admin;
 
-import java.util.TreeSet;
 import static hushcount.cli.admin.DayFolder.nameOf;
 
 import hushcount.cli.api.Api;
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -199,7 +199,9 @@ record Restore(BackupPlace place, BackupFolder backups, Uploads uploads) {
         }
         if (failed > 0) {
             throw new Failure(failed + " of its " + shards + " counter shards failed, "
-                    + (shardsFirst ? "so the day keeps the earlier end that it had, or stays expired" : "and the others are restored"));
+                    + (shardsFirst
+                            ? "so the day keeps the earlier end that it had, or stays expired"
+                            : "and the others are restored"));
         }
         if (shardsFirst) {
             send(folder, folder.plan()).require();
