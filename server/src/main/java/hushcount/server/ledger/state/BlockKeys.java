@@ -1,5 +1,6 @@
 package hushcount.server.ledger.state;
 
+import java.util.Arrays;
 import static hushcount.server.ledger.slot.SlotJudge.CAPACITY;
 
 import hushcount.privacy.KeyCodec;
@@ -138,6 +139,10 @@ public final class BlockKeys {
 
     void count(int key, int event, int minute, RowSink sink) {
         sink.add(minute, hashes[key][event], bytes.array(), starts[key][event], lengths[key][event]);
+    }
+
+    byte[] copyOf(int key, int event) {
+        return Arrays.copyOfRange(bytes.array(), starts[key][event], starts[key][event] + lengths[key][event]);
     }
 
     public boolean isPreferred(int event, CompiledDayRules book) {
