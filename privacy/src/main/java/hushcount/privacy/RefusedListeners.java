@@ -9,7 +9,7 @@ package hushcount.privacy;
  */
 public final class RefusedListeners {
     /** The share of the budget that these keys take on a day with estimates. It raises the counts' noise by half as much. */
-    private static final double SHARE = 0.02;
+    public static final double SHARE = 0.02;
 
     /** The key index of the main key's. Those of the rollups follow. */
     private static final int FIRST_INDEX = 64;

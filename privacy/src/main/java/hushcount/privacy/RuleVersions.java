@@ -116,6 +116,11 @@ public record RuleVersions(int capRule, int estimator) {
         return estimator >= 7;
     }
 
+    /** Nor do they allow for listeners who reach {@code caps.per_hour} within a span. */
+    public boolean allowsForHourlyCaps() {
+        return estimator >= 7;
+    }
+
     /** Under the first cap rule, ledgers remember all of a listener's day, whatever the caps. */
     boolean boundsState() {
         return capRule >= 2;

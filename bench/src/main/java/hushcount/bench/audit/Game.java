@@ -1,5 +1,6 @@
 package hushcount.bench.audit;
 
+import hushcount.privacy.RefusedListeners;
 import hushcount.bench.audit.Scenario.Play;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Calibration;
@@ -80,6 +81,10 @@ final class Game {
                                 .toList()));
             }
         }
+        keys.addAll(keys.stream()
+                .filter(key -> RefusedListeners.areNotedFor(scenario.parameters(), KeyCodec.keyIndex(key, 0)))
+                .map(RefusedListeners::keyOf)
+                .toList());
         if (!scenario.parameters().estimation().by().isEmpty()) {
             keys.addAll(
                     Tallies.keys(scenario.parameters(), 0, List.of("R" + trial), calibration.preferredKeys() != null));

@@ -224,7 +224,6 @@ public final class Releases {
 
     private Estimate total(Estimator estimator, int minute) {
         Estimate estimate = estimator.total(minute, waypoints(minute), counts[minute]);
-        if (minute == MINUTES - 1 && crowd != null && counts[minute] > 3000 && System.getenv("NOTES") != null && !estimate.saturated()) System.err.println("NOTE " + calibration.parameters().caps().points() + " " + RefusedListeners.stride(calibration.parameters(), keyIndex) + " " + counts[minute] + " " + estimate.value() + " " + estimate.high() + " " + trial.notes(latestKey, scale)[minute] + " " + scale + " " + calibration.stddev(RefusedListeners.indexOf(keyIndex), minute)); //DEBUG
         return crowd == null ? estimate : crowd.total(estimate, counts[minute], minute, this::notesAt);
     }
 

@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
 
 /**
  * Holds the estimates of the main key or of one rollup against their keys' {@link RefusedListeners}. An estimate takes a key to be
- * refused about as often as others. Where the key's own notes show more refusals than its interval has room for, it loses its upper end.
+ * refused about as often as others. Notes beyond those refusals are a crowd of the key's own. If the interval has no room for what that crowd may have lost, it loses its upper end.
  * Notes cannot give a new one, since a noted listener may have gone on for any time.
  *
  * <p>It reads published values only, so it costs no privacy. Minutes are minutes of the day. One per thread.
@@ -23,6 +23,12 @@ public final class RefusedCrowd {
 
     /** So many standard deviations, of the noise and of the draw, are taken off the notes. */
     private static final double CAUTION = 2.5;
+
+    /** A listener is noted only once. So each of such a crowd may have lost this many events, or a stride if that is more. */
+    private static final double MOST_LOST_EACH = 100;
+
+    /** A crowd that has lost more events than this shows in the tallies, which widen the intervals of its region's large keys. */
+    private static final double MOST_UNSEEN = 1e6;
 
     private static final int DAY_START = -1;
 
@@ -73,8 +79,14 @@ public final class RefusedCrowd {
                 : estimate;
     }
 
-    private static boolean refutes(double refused, Supplier<Estimate> estimate, long count) {
-        return refused > 0 && (double) count + refused > (double) estimate.get().high();
+    private boolean refutes(double refused, Supplier<Estimate> estimated, long count) {
+        if (refused <= 0) {
+            return false;
+        }
+        Estimate estimate = estimated.get();
+        double unexplained = refused - (double) Math.max(0, estimate.value() - count);
+        double mayHaveLost = Math.max(unexplained, Math.min(MOST_UNSEEN, unexplained * MOST_LOST_EACH / stride));
+        return mayHaveLost > (double) (estimate.high() - estimate.value());
     }
 
     private double refusedBy(int minute, IntToLongFunction notes) {

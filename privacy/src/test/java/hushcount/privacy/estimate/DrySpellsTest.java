@@ -32,7 +32,6 @@ class DrySpellsTest {
     }
 
     @Test
-    @KnownBug(ids = "A573", shownBy = UPPER_END)
     void soItDoesWhereTheCrowdRanOutJustBeforeTheSpansEnd() {
         assertHoldsAKeyOfTheLastMinutes(crowd(calibration(true), 27));
     }

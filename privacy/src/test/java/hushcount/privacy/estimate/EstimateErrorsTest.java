@@ -157,9 +157,8 @@ class EstimateErrorsTest {
         assertCloseOrFlagged(botDay(40, 30_000).looped().at(LAST));
     }
 
-    /** No estimator can pass this and show other keys: what is published must hardly depend on one listener. */
+    /** The sample's one bot stands for 500. */
     @Test
-    @KnownBug(ids = "A14", shownBy = UNFLAGGED)
     void aKeyThatAFewBotsLoopIsFlagged() {
         assertCloseOrFlagged(botDay(1, 5000).looped().at(LAST));
     }

@@ -37,6 +37,11 @@ final class Bursts {
         return new Bursts(rises);
     }
 
+    /** Under a cap by the hour, listeners begin afresh every hour. So any piece's first events may have lost nothing, as a backlog's do. */
+    static Bursts underHourlyCap(Scales scales) {
+        return new Bursts(scales.ratios());
+    }
+
     /** How far below a piece's ratio that of its first minutes may lie. */
     double riseOf(int piece) {
         return rises[piece];

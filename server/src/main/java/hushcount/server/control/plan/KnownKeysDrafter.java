@@ -1,5 +1,6 @@
 package hushcount.server.control.plan;
 
+import java.util.function.Predicate;
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Activity;
@@ -200,9 +201,10 @@ public final class KnownKeysDrafter {
                     .orElseThrow(
                             () -> new IllegalStateException("this node has no copy of the day before's prices yet"));
             long beganNanos = env.nanoTime();
+            Predicate<String> goesOn = LookUps.inWholeSteps(() -> hurried);
             known.lookUp(
                     new LookUps(calibration, earlierPrices, (keys, counts) -> readUnlisted(before, keys, counts)),
-                    () -> catalogue.items().takeWhile(_ -> !hurried),
+                    () -> catalogue.items().takeWhile(goesOn),
                     catalogue.rows());
             LOG.info(
                     "Looked up {} keys in {} s for the prices of {}{}",

@@ -1,5 +1,6 @@
 package hushcount.server.ledger.protocol;
 
+import hushcount.privacy.admission.SampleAudit;
 import static hushcount.server.ledger.Fixtures.FIELDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -122,7 +123,13 @@ final class Oracle {
             Effects effects = part.effects();
             for (int at : effects.stream().toArray()) {
                 Event event = Objects.requireNonNull(events.get(new Id(effects.listenerHash(at), effects.id(at))));
-                steps.add(new Step(event, part.day(), effects.mark(at)));
+                // The reference notes a listener in the same step in which it counts or tallies her event.
+                boolean isSecondEffect = SampleAudit.notes(effects.samples(at)) != 0
+                        && !steps.isEmpty()
+                        && steps.getLast().event.equals(event);
+                if (!isSecondEffect) {
+                    steps.add(new Step(event, part.day(), effects.mark(at)));
+                }
             }
         }
         return steps;

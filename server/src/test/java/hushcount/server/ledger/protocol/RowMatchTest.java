@@ -1,5 +1,6 @@
 package hushcount.server.ledger.protocol;
 
+import hushcount.privacy.RefusedListeners;
 import static hushcount.server.ledger.Fixtures.DAY;
 import static hushcount.server.ledger.Fixtures.GENESIS;
 import static hushcount.server.ledger.Fixtures.NOON;
@@ -105,6 +106,10 @@ class RowMatchTest implements Request.Reply {
                         new ReservedKey.Level(3),
                         ReservedKey.Delay.WHOLE_SAMPLE,
                         ReservedKey.Delay.CLASS);
+        assertThat(rows.stream().map(row -> KeyCodec.keyIndex(row.key, 0)).filter(RefusedListeners::isIndex))
+                .as("each listener's note on each kind of key")
+                .containsExactlyInAnyOrder(
+                        RefusedListeners.indexOf(0), RefusedListeners.indexOf(0), RefusedListeners.indexOf(1), RefusedListeners.indexOf(1));
     }
 
     @Test
@@ -139,6 +144,7 @@ class RowMatchTest implements Request.Reply {
                 tally(0, 0),
                 tally(0, 1),
                 tally(1, 0),
+                List.of(new Row(NOON, RefusedListeners.keyOf(KeyCodec.encode(0, List.of("t3", "US"))))),
                 List.of(new Row(NOON, Activity.keys().getFirst())),
                 List.of(new Row(NOON, Delays.sampleKey(EVERYONE)), new Row(NOON, Delays.sampleKey(GROUP))),
                 List.of(new Row(NOON, Delays.classKey(EVERYONE, 3)), new Row(NOON, Delays.classKey(GROUP, 3))));

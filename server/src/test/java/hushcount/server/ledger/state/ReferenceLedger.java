@@ -1,5 +1,6 @@
 package hushcount.server.ledger.state;
 
+import hushcount.privacy.RefusedListeners;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Activity;
 import hushcount.privacy.Delays;
@@ -21,7 +22,7 @@ import java.util.stream.Collectors;
 public final class ReferenceLedger {
     public record Ruling(Verdict verdict, int minute) {}
 
-    /** What an event would be told, and whether it would be counted or tallied. */
+    /** What an event would be told, and whether it would be counted, tallied or noted. */
     public record Forecast(Ruling ruling, boolean changes) {}
 
     private record Id(int user, long id) {}
@@ -144,6 +145,7 @@ public final class ReferenceLedger {
         boolean fits = fit == CapRule.Fit.FITS;
         if (!keeps) {
             wouldChange = fits
+                    || admission.dueNotes(-1, event.id()) != 0
                     || (admission.samplesRefusal(ofDay, event.id())
                             && !talliedAsCapped.containsKey(new Holder(day.day(), event.user(), "" + event.id())));
             return fits ? new Ruling(Verdict.COUNTED, minute) : new Ruling(Verdict.valueOf("CAPPED_" + fit.name()), 0);
@@ -153,6 +155,13 @@ public final class ReferenceLedger {
                 && admission.samplesRefusal(ofDay, event.id())
                 && talliedAsCapped.putIfAbsent(new Holder(day.day(), event.user(), "" + event.id()), minute) == null) {
             admission.sampleRefusal(ofDay, event.id(), sink);
+        }
+        int notes = admission.dueNotes(~countedKeys, event.id());
+        admission.note(notes);
+        for (int index = 0; index < keys.size(); index++) {
+            if ((notes >>> index & 1) != 0) {
+                count(minute, RefusedListeners.indexOf(index) + ":" + keys.get(index).key());
+            }
         }
         Arrays.setAll(states, index -> admission.capStates[index]);
         if (!fits) {

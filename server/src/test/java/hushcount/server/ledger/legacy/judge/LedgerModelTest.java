@@ -98,6 +98,8 @@ class LedgerModelTest {
                                             .withEstimation(Parameters.DEFAULT.estimation()),
                                     Parameters.of(
                                             2, 1e-9, Lookups.ANY, new Caps(500, 4, 9), List.of("track"), List.of()))
+                            // No day of that judge has refused listeners, which came with version 7.
+                            .map(day -> day.versions().equals(RuleVersions.NEWEST) ? day.withVersions(new RuleVersions(3, 6)) : day)
                             .map(Calibration::of),
                     // Its filter holds about half of all keys.
                     Stream.of(new PreferredKeys("7/73v9/9e/s=").onDayWith(50, 3)))
