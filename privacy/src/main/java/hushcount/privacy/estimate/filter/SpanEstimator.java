@@ -231,7 +231,7 @@ final class SpanEstimator implements Estimator {
             Caps caps = calibration.parameters().caps();
             boolean byTheHour = caps.perHour() > 0 && calibration.versions().allowsForHourlyCaps();
             bursts = byTheHour
-                    ? Bursts.underHourlyCap(scales)
+                    ? Bursts.underHourlyCap(pieces)
                     : ofPoints;
             // Pacing makes the points last all day.
             unseenEvents = calibration.versions().allowsForDrySpells()

@@ -41,9 +41,16 @@ public final class ReferenceLedger {
     private long time;
     private long horizon;
     private boolean wouldChange;
+    private int notingKeys = -1;
 
     public ReferenceLedger(long startMillis) {
         this.startMillis = startMillis;
+    }
+
+    /** For the older judge, whose days all came before the refused listeners. */
+    public ReferenceLedger withoutNotes() {
+        notingKeys = 0;
+        return this;
     }
 
     public Map<Integer, Map<String, Long>> counts() {
@@ -145,7 +152,7 @@ public final class ReferenceLedger {
         boolean fits = fit == CapRule.Fit.FITS;
         if (!keeps) {
             wouldChange = fits
-                    || admission.dueNotes(-1, event.id()) != 0
+                    || admission.dueNotes(notingKeys, event.id()) != 0
                     || (admission.samplesRefusal(ofDay, event.id())
                             && !talliedAsCapped.containsKey(new Holder(day.day(), event.user(), "" + event.id())));
             return fits ? new Ruling(Verdict.COUNTED, minute) : new Ruling(Verdict.valueOf("CAPPED_" + fit.name()), 0);
@@ -156,7 +163,7 @@ public final class ReferenceLedger {
                 && talliedAsCapped.putIfAbsent(new Holder(day.day(), event.user(), "" + event.id()), minute) == null) {
             admission.sampleRefusal(ofDay, event.id(), sink);
         }
-        int notes = admission.dueNotes(~countedKeys, event.id());
+        int notes = admission.dueNotes(notingKeys & ~countedKeys, event.id());
         admission.note(notes);
         for (int index = 0; index < keys.size(); index++) {
             if ((notes >>> index & 1) != 0) {

@@ -98,8 +98,6 @@ class LedgerModelTest {
                                             .withEstimation(Parameters.DEFAULT.estimation()),
                                     Parameters.of(
                                             2, 1e-9, Lookups.ANY, new Caps(500, 4, 9), List.of("track"), List.of()))
-                            // No day of that judge has refused listeners, which came with version 7.
-                            .map(day -> day.versions().equals(RuleVersions.NEWEST) ? day.withVersions(new RuleVersions(3, 6)) : day)
                             .map(Calibration::of),
                     // Its filter holds about half of all keys.
                     Stream.of(new PreferredKeys("7/73v9/9e/s=").onDayWith(50, 3)))
@@ -122,7 +120,7 @@ class LedgerModelTest {
         private final List<Event> sent = new ArrayList<>();
         private final Map<Integer, Map<String, Long>> counts = new HashMap<>();
         private long time = Minutes.startMillis(Minutes.lastOf(DAY) - 40);
-        private final ReferenceLedger reference = new ReferenceLedger(time);
+        private final ReferenceLedger reference = new ReferenceLedger(time).withoutNotes();
 
         Run(int seed, Set<Verdict> seen) {
             this.seed = seed;
