@@ -1,5 +1,6 @@
 package hushcount.server.http;
 
+import static hushcount.server.http.StagedController.LATEST;
 import hushcount.privacy.KeyCodec;
 import static org.assertj.core.api.Assertions.assertThat;
 
