@@ -29,7 +29,7 @@ class RefusedCrowdsTest extends WithStagedNode {
     @Test
     void itsTotalAndItsLaterHoursHaveNoUpperEndInLookUpsOrCharts() throws Exception {
         stage(Parameters.DEFAULT);
-        List<JsonNode> top = node.get("/v1/top?since=1h").json().required("rows").valueStream().toList();
+        List<JsonNode> top = node.get("/v1/risers?since=1h").json().required("rows").valueStream().toList();
 
         for (JsonNode row : List.of(row("looped"), row("plain"), rowOf(top, "looped"), rowOf(top, "plain"))) {
             boolean isLooped = row.required("track").asString().equals("looped");
