@@ -34,7 +34,9 @@ class RefusedListenersTest {
                 admission.note(due);
 
                 assertThat(due & ~refused).isZero();
-                assertThat(admission.dueNotes(refused, id)).as("a resend's notes").isZero();
+                assertThat(admission.dueNotes(refused, id))
+                        .as("a resend's notes")
+                        .isZero();
                 Arrays.setAll(notes, keyIndex -> notes[keyIndex] + (due >>> keyIndex & 1));
             }
             assertThat(notes).containsExactly(1, 1);
@@ -43,7 +45,9 @@ class RefusedListenersTest {
 
     @Test
     void oneRefusalInAStrideIsDrawn() {
-        long drawn = random.longs(100_000).filter(id -> admission.dueNotes(1, id) != 0).count();
+        long drawn = random.longs(100_000)
+                .filter(id -> admission.dueNotes(1, id) != 0)
+                .count();
 
         assertThat(drawn * RefusedListeners.stride(WITH_ROLLUP, 0)).isCloseTo(100_000, withinPercentage(3));
     }
@@ -55,7 +59,8 @@ class RefusedListenersTest {
             Admission without = new Admission(Calibration.of(day));
             assertThat(random.longs(1000)).allMatch(id -> without.dueNotes(-1, id) == 0);
         }
-        assertThat(Calibration.of(WITH_ROLLUP).scale(0) / Calibration.of(sixth).scale(0)).isBetween(1.01, 1.011);
+        assertThat(Calibration.of(WITH_ROLLUP).scale(0) / Calibration.of(sixth).scale(0))
+                .isBetween(1.01, 1.011);
     }
 
     @Test
@@ -68,9 +73,14 @@ class RefusedListenersTest {
         assertThat(SampleAudit.notes(samples)).isEqualTo(1);
         assertThat(audit.talliesByCapacity(samples)).isZero();
         assertThat(audit.levelsReached(samples, noted)).isZero();
-        assertThat(audit.samplesBetween(0, noted, noted, false, 0, 0)).as("a second note").isZero();
+        assertThat(audit.samplesBetween(0, noted, noted, false, 0, 0))
+                .as("a second note")
+                .isZero();
         assertThat(audit.samplesBetween(0, noted, before, false, 0, 0)).isEqualTo(SampleAudit.IMPOSSIBLE);
-        assertThat(audit.samplesBetween(0, before, noted + KeySpec.UNITS, true, 0, 0)).isEqualTo(SampleAudit.IMPOSSIBLE);
-        assertThat(SampleAudit.joined(samples, 1 << 1)).as("with a rollup's tally").isEqualTo(SampleAudit.IMPOSSIBLE);
+        assertThat(audit.samplesBetween(0, before, noted + KeySpec.UNITS, true, 0, 0))
+                .isEqualTo(SampleAudit.IMPOSSIBLE);
+        assertThat(SampleAudit.joined(samples, 1 << 1))
+                .as("with a rollup's tally")
+                .isEqualTo(SampleAudit.IMPOSSIBLE);
     }
 }

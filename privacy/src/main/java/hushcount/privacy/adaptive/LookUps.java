@@ -1,14 +1,14 @@
 package hushcount.privacy.adaptive;
 
-import java.util.function.BooleanSupplier;
-import java.util.function.Predicate;
 import hushcount.privacy.Activity;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.Normal;
 import hushcount.privacy.Prices;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.ObjLongConsumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**

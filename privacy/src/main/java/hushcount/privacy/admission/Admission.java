@@ -1,12 +1,12 @@
 package hushcount.privacy.admission;
 
-import hushcount.privacy.RefusedListeners;
 import hushcount.privacy.Activity;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.DelaySample;
 import hushcount.privacy.Delays;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.PreferredKeys;
+import hushcount.privacy.RefusedListeners;
 import hushcount.privacy.Rise;
 import hushcount.privacy.Tallies;
 import hushcount.privacy.TallyRule;

@@ -1,6 +1,5 @@
 package hushcount.privacy.admission;
 
-import hushcount.privacy.RefusedListeners;
 import hushcount.privacy.Activity;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.Caps;
@@ -8,6 +7,7 @@ import hushcount.privacy.KeySpec;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.PreferredKeys;
 import hushcount.privacy.Publishing;
+import hushcount.privacy.RefusedListeners;
 import hushcount.privacy.Repeats;
 import hushcount.privacy.Require;
 import hushcount.privacy.Rise;
@@ -40,7 +40,8 @@ public final class CapRule {
     }
 
     // A listener's state, low bits first: thousandths of points spent, events in the latest hour, events in the hour
-    // before it, the latest hour, events tallied, and whether she is among the refused listeners. Two hours are kept because an early event counts in a minute
+    // before it, the latest hour, events tallied, and whether she is among the refused listeners. Two hours are kept
+    // because an early event counts in a minute
     // still to come. Self-set caps have none by the hour, and keep the state of their pacing in those bits.
     private static final long SPENT_MASK = (1L << 30) - 1;
     private static final int LATEST_SHIFT = 30;

@@ -1,7 +1,7 @@
 package hushcount.privacy.admission;
 
-import hushcount.privacy.RefusedListeners;
 import hushcount.privacy.KeySpec;
+import hushcount.privacy.RefusedListeners;
 import hushcount.privacy.Tree;
 
 /**

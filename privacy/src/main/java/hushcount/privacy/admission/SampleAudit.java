@@ -1,11 +1,11 @@
 package hushcount.privacy.admission;
 
-import hushcount.privacy.RefusedListeners;
 import hushcount.privacy.Activity;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.DelaySample;
 import hushcount.privacy.Delays;
 import hushcount.privacy.Parameters;
+import hushcount.privacy.RefusedListeners;
 import hushcount.privacy.Rise;
 import hushcount.privacy.Tallies;
 import hushcount.privacy.TallyRule;
@@ -58,8 +58,9 @@ public final class SampleAudit {
     /** One key index's part of an event's samples, or {@link #IMPOSSIBLE}. */
     public int samplesBetween(int keyIndex, long before, long after, boolean counted, int minute, long listenerHash) {
         if (CapRule.isNoted(before) != CapRule.isNoted(after)) {
-            boolean isNote =
-                    !counted && after == CapRule.afterNote(before) && RefusedListeners.areNotedFor(parameters, keyIndex);
+            boolean isNote = !counted
+                    && after == CapRule.afterNote(before)
+                    && RefusedListeners.areNotedFor(parameters, keyIndex);
             return isNote ? NOTE | 1 << keyIndex : IMPOSSIBLE;
         }
         long spent = CapRule.spent(after);

@@ -1,9 +1,9 @@
 package hushcount.privacy.estimate;
 
-import java.util.OptionalDouble;
 import hushcount.privacy.Interval;
 import hushcount.privacy.KeptShare;
 import java.util.List;
+import java.util.OptionalDouble;
 
 /**
  * Estimates the raw events of a daily rollup's key. Such a rollup has no tallies, so its count is divided by the share that the day's

@@ -56,7 +56,7 @@ public final class RefusedCrowd {
         return (minute + 1) / Tree.ANCHOR_SPAN * Tree.ANCHOR_SPAN - 1;
     }
 
-    /** @param notes the published values of the key's reserved one, by minute */
+    /** A running total. The notes are the published values of the key's reserved one, by minute. */
     public Estimate total(Estimate estimate, long count, int minute, IntToLongFunction notes) {
         return refutes(refusedBy(minute, notes), () -> estimate, count) ? estimate.withoutUpperEnd() : estimate;
     }

@@ -1,6 +1,5 @@
 package hushcount.privacy.adaptive;
 
-import java.util.function.Predicate;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
@@ -15,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -69,7 +69,8 @@ class LookUpsTest {
             long[] offered = {0};
             Predicate<Long> goesOn = LookUps.inWholeSteps(() -> offered[0] > overdueFrom);
             long taken = Stream.of("US", "DE", "SE", "BR")
-                    .flatMap(_ -> Stream.generate(() -> offered[0]++).limit(400_000).takeWhile(goesOn))
+                    .flatMap(_ ->
+                            Stream.generate(() -> offered[0]++).limit(400_000).takeWhile(goesOn))
                     .count();
 
             assertThat(taken).isEqualTo((overdueFrom / LookUps.KEYS_IN_STEP + 1L) * LookUps.KEYS_IN_STEP);

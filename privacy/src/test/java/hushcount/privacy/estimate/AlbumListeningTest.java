@@ -1,9 +1,9 @@
 package hushcount.privacy.estimate;
 
-import hushcount.privacy.Calibration;
 import static hushcount.privacy.Tree.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.privacy.Calibration;
 import hushcount.privacy.KeySpec;
 import hushcount.privacy.Lookups;
 import hushcount.privacy.Parameters;
@@ -28,7 +28,8 @@ class AlbumListeningTest {
     /** The newest rules spend the budget otherwise, which alone would move every value. */
     private static Calibration withNoiseOf(RuleVersions older, Parameters parameters) {
         Calibration noise = Calibration.of(parameters, older);
-        return new Calibration(parameters, noise.levelShares(), noise.z(), noise.anchorZ(), noise.scales(), noise.floors());
+        return new Calibration(
+                parameters, noise.levelShares(), noise.z(), noise.anchorZ(), noise.scales(), noise.floors());
     }
 
     private static long misses(List<Reading> readings) {

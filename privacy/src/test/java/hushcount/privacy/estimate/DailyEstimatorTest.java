@@ -1,28 +1,27 @@
 package hushcount.privacy.estimate;
 
-import java.util.Map;
-import java.util.Arrays;
-import hushcount.privacy.noise.Publisher;
-import hushcount.privacy.admission.Admission;
-import hushcount.privacy.Tree;
-import hushcount.privacy.RollupRule;
-import hushcount.privacy.RollupCaps;
-import hushcount.privacy.Repeats;
-import hushcount.privacy.RefusedListeners;
-import hushcount.privacy.Publishing;
-import hushcount.privacy.Parameters;
-import hushcount.privacy.KeySpec;
-import hushcount.privacy.KeyCodec;
-import hushcount.privacy.Fixtures;
-import hushcount.privacy.DayPlan;
-import hushcount.privacy.Calibration;
-import hushcount.privacy.Additions;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import hushcount.fixtures.KnownBug;
+import hushcount.privacy.Additions;
+import hushcount.privacy.Calibration;
+import hushcount.privacy.DayPlan;
+import hushcount.privacy.Fixtures;
 import hushcount.privacy.Interval;
 import hushcount.privacy.KeptShare;
+import hushcount.privacy.KeyCodec;
+import hushcount.privacy.KeySpec;
+import hushcount.privacy.Parameters;
+import hushcount.privacy.Publishing;
+import hushcount.privacy.RefusedListeners;
+import hushcount.privacy.Repeats;
+import hushcount.privacy.RollupCaps;
+import hushcount.privacy.RollupRule;
+import hushcount.privacy.Tree;
+import hushcount.privacy.admission.Admission;
+import hushcount.privacy.noise.Publisher;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -69,7 +68,8 @@ class DailyEstimatorTest {
     private static Estimate artistOf(int listeners, int eventsEach) {
         var rule = new RollupRule(List.of(), Map.of(), Publishing.DAILY, new KeptShare.Table(1, TABLE));
         var artists = new KeySpec(List.of("artist"), 0.3, new RollupCaps(100_000, 128, Repeats.SQUARED), rule);
-        Calibration day = Calibration.of(Parameters.DEFAULT.tryRollups(List.of(artists)).orElseThrow());
+        Calibration day =
+                Calibration.of(Parameters.DEFAULT.tryRollups(List.of(artists)).orElseThrow());
         Admission admission = new Admission(day);
         Additions additions = new Additions(1);
         SplittableRandom random = new SplittableRandom(1);
@@ -98,7 +98,8 @@ class DailyEstimatorTest {
         Calibration day = Calibration.of(Parameters.DEFAULT);
         SimulatedDay measured = new SimulatedDay(day, 92, 2e7);
         var table = new KeptShare.Table(1000 * measured.raw(LAST), TABLE);
-        double growth = DailyEstimator.growth(table, new SimulatedDay(day, 112, 2e7).estimator(), LAST).orElseThrow();
+        double growth = DailyEstimator.growth(table, new SimulatedDay(day, 112, 2e7).estimator(), LAST)
+                .orElseThrow();
         Interval count = Interval.ofRow(800_000, NOISE);
         Estimate usual = estimate(count.count());
         Estimate heavier = DailyEstimator.of(TABLE, count, 0, growth);

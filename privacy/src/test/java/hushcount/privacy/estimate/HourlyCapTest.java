@@ -24,26 +24,32 @@ class HourlyCapTest {
     @ParameterizedTest
     @CsvSource({"1e7, 3", "1e7, 25", "20, 3", "20, 10", "20, 25", "20, 50"})
     void keysOfItsFirstAndLastHourStayInTheirIntervals(double epsilon, int perHour) {
-        assertThat(figures(epsilon, perHour, RuleVersions.NEWEST).filter(Figure::misses)).as("the misses of 40").hasSizeLessThanOrEqualTo(2);
+        assertThat(figures(epsilon, perHour, RuleVersions.NEWEST).filter(Figure::misses))
+                .as("the misses of 40")
+                .hasSizeLessThanOrEqualTo(2);
     }
 
     @Test
     void daysOfTheSixthEstimatorKeepTheirs() {
-        assertThat(figures(1e7, 25, new RuleVersions(3, 6)).filter(Figure::misses)).hasSize(30);
+        assertThat(figures(1e7, 25, new RuleVersions(3, 6)).filter(Figure::misses))
+                .hasSize(30);
     }
 
     private static Stream<Figure> figures(double epsilon, int perHour, RuleVersions versions) {
         Parameters parameters = Parameters.DEFAULT.withEpsilon(epsilon).withCaps(new Caps(240, 4, perHour));
-        JudgedDay day = new JudgedDay(Calibration.of(parameters, versions), 2 * KEYS_OF_A_KIND, 1).with(10_000, (random, plays) -> {
-            int events = (int) (100 * Math.exp(0.6 * random.nextGaussian()));
-            for (int minute : random.ints(events, 0, MINUTES).sorted().toArray()) {
-                int wait = ARRIVAL - minute;
-                boolean isLate = wait > 0 && wait <= BACKLOG;
-                boolean isRead = isLate && (wait <= 60 || wait > BACKLOG - 60) && random.nextDouble() < 0.2;
-                int key = isRead ? random.nextInt(KEYS_OF_A_KIND) + (wait <= 60 ? KEYS_OF_A_KIND : 0) : JudgedDay.OTHER;
-                plays.add(new Play(isLate ? ARRIVAL : minute, key));
-            }
-        });
+        JudgedDay day = new JudgedDay(Calibration.of(parameters, versions), 2 * KEYS_OF_A_KIND, 1)
+                .with(10_000, (random, plays) -> {
+                    int events = (int) (100 * Math.exp(0.6 * random.nextGaussian()));
+                    for (int minute : random.ints(events, 0, MINUTES).sorted().toArray()) {
+                        int wait = ARRIVAL - minute;
+                        boolean isLate = wait > 0 && wait <= BACKLOG;
+                        boolean isRead = isLate && (wait <= 60 || wait > BACKLOG - 60) && random.nextDouble() < 0.2;
+                        int key = isRead
+                                ? random.nextInt(KEYS_OF_A_KIND) + (wait <= 60 ? KEYS_OF_A_KIND : 0)
+                                : JudgedDay.OTHER;
+                        plays.add(new Play(isLate ? ARRIVAL : minute, key));
+                    }
+                });
         return Stream.of(day.figures(-1, MINUTES - 1), day.figures(719, 779)).flatMap(List::stream);
     }
 }

@@ -112,7 +112,8 @@ final class JudgedDay {
                 ? published(RefusedListeners.keyOf(Fixtures.key(key)), noted[key])
                 : null;
         RefusedCrowd crowd = new RefusedCrowd(calibration, 0);
-        Waypoints waypoints = Waypoints.of(Estimators.waypointMinutes(calibration.versions(), minute), at -> counts[at]);
+        Waypoints waypoints =
+                Waypoints.of(Estimators.waypointMinutes(calibration.versions(), minute), at -> counts[at]);
         Estimate total = estimator.total(minute, waypoints, counts[minute]);
         if (since < 0) {
             return new Figure(
@@ -126,7 +127,8 @@ final class JudgedDay {
                 Interval.ofChange(counts[minute] - counts[since], calibration.stddevOfChange(0, since, minute)),
                 notes == null
                         ? change
-                        : crowd.change(change, () -> total, counts[since], counts[minute], since, minute, at -> notes[at]));
+                        : crowd.change(
+                                change, () -> total, counts[since], counts[minute], since, minute, at -> notes[at]));
     }
 
     private long[] published(byte[] key, long[] byMinute) {

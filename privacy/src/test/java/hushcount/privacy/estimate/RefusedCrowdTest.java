@@ -22,9 +22,18 @@ class RefusedCrowdTest {
 
     /** A share of 0.0003 is 55,000 ordinary plays. */
     @ParameterizedTest
-    @CsvSource({"1000, 15, 0", "1000, 15, 0.00003", "1000, 50, 0.0003", "500, 200, 0", "5000, 10, 0.0001", "20000, 30, 0.003"})
+    @CsvSource({
+        "1000, 15, 0",
+        "1000, 15, 0.00003",
+        "1000, 50, 0.0003",
+        "500, 200, 0",
+        "5000, 10, 0.0001",
+        "20000, 30, 0.003"
+    })
     void theirTracksIntervalHoldsOrHasNoUpperEnd(int fans, int plays, double ordinaryShare) {
-        IntStream.range(0, 5).forEach(draw -> assertHoldsOrEnds(trackOf(fans, plays, ordinaryShare, draw).at(LAST)));
+        IntStream.range(0, 5)
+                .forEach(draw -> assertHoldsOrEnds(
+                        trackOf(fans, plays, ordinaryShare, draw).at(LAST)));
     }
 
     /** All were noted long before, and nothing of theirs counts any more. */
@@ -44,7 +53,8 @@ class RefusedCrowdTest {
         Estimate ordinary = ordinary(0).playedOnly(0, 24, 0.003, LAST).estimate();
 
         assertThat(ordinary.saturated()).isFalse();
-        assertThat(ordinary.plus(trackOf(1000, 15, 0, 0).at(LAST).estimate()).saturated()).isTrue();
+        assertThat(ordinary.plus(trackOf(1000, 15, 0, 0).at(LAST).estimate()).saturated())
+                .isTrue();
     }
 
     @Test
@@ -54,7 +64,8 @@ class RefusedCrowdTest {
             for (Track track : day.manyPlayedOnly(10, 0, 24, share)) {
                 for (int minute = LAST; minute > 300; minute -= 97) {
                     assertThat(track.at(minute).estimate().unbounded()).isFalse();
-                    assertThat(track.between(minute - 60, minute).estimate().unbounded()).isFalse();
+                    assertThat(track.between(minute - 60, minute).estimate().unbounded())
+                            .isFalse();
                 }
             }
         }

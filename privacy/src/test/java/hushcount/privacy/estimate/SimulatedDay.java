@@ -1,7 +1,5 @@
 package hushcount.privacy.estimate;
 
-import java.util.function.BiFunction;
-import hushcount.privacy.RefusedListeners;
 import static hushcount.privacy.Tree.MINUTES;
 
 import hushcount.privacy.Activity;
@@ -9,6 +7,7 @@ import hushcount.privacy.Additions;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.DayPlan;
 import hushcount.privacy.Fixtures;
+import hushcount.privacy.RefusedListeners;
 import hushcount.privacy.Tallies;
 import hushcount.privacy.admission.Admission;
 import hushcount.privacy.admission.PlayHistory;
@@ -17,6 +16,7 @@ import hushcount.privacy.noise.Publisher;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
@@ -269,7 +269,8 @@ public final class SimulatedDay {
 
         Reading at(int minute) {
             Estimate total = estimator.total(minute, waypoints(minute, values), values[minute]);
-            return new Reading(raws[minute], notes == null ? total : crowd.total(total, values[minute], minute, at -> notes[at]));
+            return new Reading(
+                    raws[minute], notes == null ? total : crowd.total(total, values[minute], minute, at -> notes[at]));
         }
 
         Reading between(int since, int minute) {
@@ -278,7 +279,14 @@ public final class SimulatedDay {
                     raws[minute] - raws[since],
                     notes == null
                             ? change
-                            : crowd.change(change, () -> at(minute).estimate(), values[since], values[minute], since, minute, at -> notes[at]));
+                            : crowd.change(
+                                    change,
+                                    () -> at(minute).estimate(),
+                                    values[since],
+                                    values[minute],
+                                    since,
+                                    minute,
+                                    at -> notes[at]));
         }
     }
 
@@ -328,7 +336,10 @@ public final class SimulatedDay {
         };
         return others.joinedBy(this)
         .new Track(
-                2, both.apply(allLooped, others.all), both.apply(countedLooped, others.counted), both.apply(notedLooped, others.noted));
+                2,
+                both.apply(allLooped, others.all),
+                both.apply(countedLooped, others.counted),
+                both.apply(notedLooped, others.noted));
     }
 
     Track looped() {
@@ -337,7 +348,11 @@ public final class SimulatedDay {
 
     /** Where listeners repeat different keys, the one that this share of them repeats. */
     Track loopedBy(double share) {
-        return new Track(2, running(allLooped, scale * share), running(countedLooped, scale * share), running(notedLooped, scale * share));
+        return new Track(
+                2,
+                running(allLooped, scale * share),
+                running(countedLooped, scale * share),
+                running(notedLooped, scale * share));
     }
 
     public Estimate change(int since, int minute) {

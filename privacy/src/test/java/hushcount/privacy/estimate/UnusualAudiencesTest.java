@@ -46,11 +46,14 @@ class UnusualAudiencesTest {
     private static void listen(SplittableRandom random, List<Play> plays, double meanEvents, double shareOfTracks) {
         for (int left = (int) (meanEvents * Math.exp(0.8 * (random.nextGaussian() - 0.4))); left > 0; left--) {
             plays.add(new Play(
-                    random.nextInt(MINUTES), random.nextDouble() < shareOfTracks ? random.nextInt(TRACKS) : JudgedDay.OTHER));
+                    random.nextInt(MINUTES),
+                    random.nextDouble() < shareOfTracks ? random.nextInt(TRACKS) : JudgedDay.OTHER));
         }
     }
 
     private static void assertMostHold(JudgedDay day) {
-        assertThat(day.figures(-1, MINUTES - 1).stream().filter(Figure::misses).count()).as(MISSES).isLessThanOrEqualTo(2);
+        assertThat(day.figures(-1, MINUTES - 1).stream().filter(Figure::misses).count())
+                .as(MISSES)
+                .isLessThanOrEqualTo(2);
     }
 }

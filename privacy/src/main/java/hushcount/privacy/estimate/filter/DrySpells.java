@@ -32,7 +32,8 @@ final class DrySpells {
      * @param mostForPoints the most events that can have been refused for want of points, and not for repeats
      * @param lostRepeats whether a piece's refusals were mostly repeats. Its ratio then falls too, once the fans have had enough.
      */
-    static double refusedIn(List<Traffic> pieces, Bursts bursts, boolean byTheHour, double mostForPoints, IntPredicate lostRepeats) {
+    static double refusedIn(
+            List<Traffic> pieces, Bursts bursts, boolean byTheHour, double mostForPoints, IntPredicate lostRepeats) {
         double refused = 0;
         double countedLater = 0;
         for (int i = pieces.size() - 1; i >= 0; i--) {

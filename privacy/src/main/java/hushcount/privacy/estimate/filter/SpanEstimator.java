@@ -230,9 +230,7 @@ final class SpanEstimator implements Estimator {
                     : Bursts.NONE;
             Caps caps = calibration.parameters().caps();
             boolean byTheHour = caps.perHour() > 0 && calibration.versions().allowsForHourlyCaps();
-            bursts = byTheHour
-                    ? Bursts.underHourlyCap(pieces)
-                    : ofPoints;
+            bursts = byTheHour ? Bursts.underHourlyCap(pieces) : ofPoints;
             // Pacing makes the points last all day.
             unseenEvents = calibration.versions().allowsForDrySpells()
                             && !calibration.parameters().capsOf(keyIndex).paced()
