@@ -15,6 +15,7 @@ import hushcount.server.control.orders.OrderEnvelope;
 import hushcount.server.control.orders.Outages;
 import hushcount.server.control.orders.Protocol.Outcome;
 import hushcount.server.control.orders.Ruling;
+import hushcount.server.control.orders.SourceWatch;
 import hushcount.server.control.orders.StoreOrders;
 import hushcount.server.control.orders.SurvivorCheck;
 import hushcount.server.control.orders.Upgrade;
@@ -37,6 +38,7 @@ import hushcount.server.control.release.Punctuality;
 import hushcount.server.control.release.Retention;
 import hushcount.server.control.reports.Heartbeat;
 import hushcount.server.control.reports.NodeReports;
+import hushcount.server.control.reports.WatermarkInbox;
 import hushcount.server.control.salt.SaltGuard;
 import hushcount.server.control.state.Change;
 import hushcount.server.control.state.ControllerMachine;
@@ -109,6 +111,7 @@ final class ControllerLeader {
     private final PlanningRounds planning;
     private final Punctuality punctuality;
     private final Outages outages = new Outages();
+    private final SourceWatch sources = new SourceWatch(outages);
     private @Nullable Double lastReleaseLagSeconds;
     private long handOverAtMillis;
     private int handOvers;
@@ -168,7 +171,7 @@ final class ControllerLeader {
         log.commit(Fencing.lift(state(), office.leases()).filter(_ -> hasHeardAllThatRun()));
         log.commit(Fencing.reinstate(state(), nodeReports).filter(_ -> hasHeardAllThatRun()));
         OptionalLong now = now();
-        log.commit(outages.mark(state(), nodeReports, now, steadyMillis()));
+        log.commit(outages.mark(state(), nodeReports, now));
         log.commit(expiry.observe(state(), lagMillis(now), steadyMillis()));
         sendMark();
         if (log.commit(Calendar.publish(state(), nodeReports)
@@ -206,6 +209,19 @@ final class ControllerLeader {
         planning.runIfDue(lagMillis(now) >= 0 ? OptionalLong.of(awaitedMillis) : OptionalLong.empty());
         if (lagMillis(now) < 0) {
             standDownIfUnderMaintenance();
+        }
+    }
+
+    /** Confirms the watermarks unless nothing may be logged now, in which case their producers try again. */
+    void watchSources(WatermarkInbox.Taken watermarks)
+            throws ExecutionException, InterruptedException, TimeoutException {
+        OptionalLong now = now();
+        if (now.isPresent()
+                && !state().progress().halted()
+                && !state().topology().roster().level().admitsRelease6()
+                && hasHeardAllThatRun()) {
+            log.commit(sources.look(state(), watermarks.heard(), now.getAsLong(), steadyMillis()));
+            watermarks.confirm();
         }
     }
 
