@@ -45,7 +45,10 @@ final class Audit {
         }
         Calibration stated = bug.stated(calibration);
         // The covariance is the main key's, whose noise only this bug states differently.
-        return new Attack(new Game(scenario, stated, bug), stated, bug == Bug.NOTES_NOT_PRICED ? new Covariance(stated) : covariance);
+        return new Attack(
+                new Game(scenario, stated, bug),
+                stated,
+                bug == Bug.NOTES_NOT_PRICED ? new Covariance(stated) : covariance);
     }
 
     /** Runs as many trials as it takes to read about this many keys. */

@@ -1,12 +1,12 @@
 package hushcount.bench.audit;
 
-import hushcount.privacy.RefusedListeners;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.Caps;
 import hushcount.privacy.Delays;
 import hushcount.privacy.Estimation;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.Prices;
+import hushcount.privacy.RefusedListeners;
 import hushcount.server.shuffle.outbox.Chunk;
 import hushcount.server.shuffle.outbox.Slice;
 import hushcount.server.shuffle.outbox.TagRow;

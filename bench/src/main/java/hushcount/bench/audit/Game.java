@@ -1,6 +1,5 @@
 package hushcount.bench.audit;
 
-import hushcount.privacy.RefusedListeners;
 import hushcount.bench.audit.Scenario.Play;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Calibration;
@@ -8,6 +7,7 @@ import hushcount.privacy.Delays;
 import hushcount.privacy.Estimation;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Prices;
+import hushcount.privacy.RefusedListeners;
 import hushcount.privacy.Tallies;
 import hushcount.server.counter.query.KeyCounts;
 import hushcount.wire.EventBatch;

@@ -1,18 +1,18 @@
 package hushcount.cli.plan;
 
-import hushcount.privacy.estimate.RefusedCrowd;
-import hushcount.privacy.RefusedListeners;
 import static hushcount.privacy.Tree.MINUTES;
 
 import hushcount.privacy.Calibration;
 import hushcount.privacy.Lookups;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.Prices;
+import hushcount.privacy.RefusedListeners;
 import hushcount.privacy.Tallies;
 import hushcount.privacy.adaptive.KnownKeys;
 import hushcount.privacy.estimate.Estimate;
 import hushcount.privacy.estimate.Estimator;
 import hushcount.privacy.estimate.HeavyListening;
+import hushcount.privacy.estimate.RefusedCrowd;
 import hushcount.privacy.estimate.Waypoints;
 import hushcount.privacy.estimate.filter.Estimators;
 import hushcount.privacy.noise.Publisher;
@@ -216,10 +216,18 @@ public final class Releases {
 
     /** The estimate of its change. */
     public Estimate change(KeyDay key, int since, int minute) {
-        Estimate estimate = estimatorFor(key.group()).change(since, minute, counts[since], waypoints(minute), counts[minute]);
+        Estimate estimate =
+                estimatorFor(key.group()).change(since, minute, counts[since], waypoints(minute), counts[minute]);
         return crowd == null
                 ? estimate
-                : crowd.change(estimate, () -> total(key, minute), counts[since], counts[minute], since, minute, this::notesAt);
+                : crowd.change(
+                        estimate,
+                        () -> total(key, minute),
+                        counts[since],
+                        counts[minute],
+                        since,
+                        minute,
+                        this::notesAt);
     }
 
     private Estimate total(Estimator estimator, int minute) {

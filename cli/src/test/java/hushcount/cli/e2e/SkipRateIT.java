@@ -54,11 +54,13 @@ class SkipRateIT {
             script.run("unplayed").failsWith("cannot be told from zero");
             cli.run("get", "track=t0", "type=skip", "--over", "kind=play").failsWith("kind");
 
-            // The cap on one key refuses each listener's last skip, which leaves 2 skips for 4 plays where there were 3.
+            // The cap on one key refuses each listener's last skip, which leaves 2 skips for 4 plays where there were
+            // 3.
             listen(3000, "looped", "play skip play play skip play skip");
             publish(cluster, cli);
             script.run("looped").failsWith("has no estimate");
-            assertThat(cli.run("get", "track=looped", "region=US", "--format", "csv").ok())
+            assertThat(cli.run("get", "track=looped", "region=US", "--format", "csv")
+                            .ok())
                     .as("the main key's row, whose estimate is saturated")
                     .contains(",true");
         }

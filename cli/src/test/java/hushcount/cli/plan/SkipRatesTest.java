@@ -1,6 +1,5 @@
 package hushcount.cli.plan;
 
-import hushcount.privacy.RuleVersions;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
@@ -14,6 +13,7 @@ import hushcount.privacy.Interval;
 import hushcount.privacy.KeySpec;
 import hushcount.privacy.Lookups;
 import hushcount.privacy.Parameters;
+import hushcount.privacy.RuleVersions;
 import hushcount.privacy.adaptive.CapChooser;
 import hushcount.privacy.estimate.Estimate;
 import hushcount.privacy.estimate.Ratio;
@@ -63,7 +63,8 @@ class SkipRatesTest {
     void soTheyDoWhereTheCapOnOneKeyRefusesOnlySkips() {
         int held = 0;
         for (int listeners = 1000; listeners < 3000; listeners += 100) {
-            Map<Integer, Figure> figures = figuresOf(new Looping(listeners), firstDay(Parameters.EXACT_EPSILON).withVersions(new RuleVersions(3, 6)));
+            Map<Integer, Figure> figures = figuresOf(
+                    new Looping(listeners), firstDay(Parameters.EXACT_EPSILON).withVersions(new RuleVersions(3, 6)));
             Ratio rate = Ratio.of(requireNonNull(figures.get(1)).term, requireNonNull(figures.get(0)).term)
                     .orElseThrow();
             assertThat(rate.value()).as("the caps keep 2 skips for 4 plays").isCloseTo(0.5, within(0.01));

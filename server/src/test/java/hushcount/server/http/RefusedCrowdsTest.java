@@ -1,9 +1,9 @@
 package hushcount.server.http;
 
 import static hushcount.server.http.StagedController.LATEST;
-import hushcount.privacy.KeyCodec;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.RefusedListeners;
 import hushcount.privacy.RuleVersions;
@@ -29,7 +29,11 @@ class RefusedCrowdsTest extends WithStagedNode {
     @Test
     void itsTotalAndItsLaterHoursHaveNoUpperEndInLookUpsOrCharts() throws Exception {
         stage(Parameters.DEFAULT);
-        List<JsonNode> top = node.get("/v1/risers?since=1h").json().required("rows").valueStream().toList();
+        List<JsonNode> top = node.get("/v1/risers?since=1h")
+                .json()
+                .required("rows")
+                .valueStream()
+                .toList();
 
         for (JsonNode row : List.of(row("looped"), row("plain"), rowOf(top, "looped"), rowOf(top, "plain"))) {
             boolean isLooped = row.required("track").asString().equals("looped");
@@ -41,10 +45,22 @@ class RefusedCrowdsTest extends WithStagedNode {
     @Test
     void norHaveSumsRatiosAndMovementsThatRestOnIt() throws Exception {
         stage(Parameters.DEFAULT);
-        List<JsonNode> movers = node.ask("/v1/movers", "{'since':'1h'," + BOTH + "}").json().required("rows").valueStream().toList();
+        List<JsonNode> movers = node.ask("/v1/movers", "{'since':'1h'," + BOTH + "}")
+                .json()
+                .required("rows")
+                .valueStream()
+                .toList();
 
-        assertThat(node.ask("/v1/counts", "{'group_by':['region']," + BOTH + "}").json().at("/rows/0/saturated").asBoolean()).isTrue();
-        assertThat(node.get("/v1/ratio?track=plain&region=US&over.track=looped").json().required("ratio_high").isNull()).isTrue();
+        assertThat(node.ask("/v1/counts", "{'group_by':['region']," + BOTH + "}")
+                        .json()
+                        .at("/rows/0/saturated")
+                        .asBoolean())
+                .isTrue();
+        assertThat(node.get("/v1/ratio?track=plain&region=US&over.track=looped")
+                        .json()
+                        .required("ratio_high")
+                        .isNull())
+                .isTrue();
         assertThat(rowOf(movers, "looped").required("movement").isNull()).isTrue();
         assertThat(rowOf(movers, "plain").required("movement").isNull()).isFalse();
     }
@@ -57,6 +73,9 @@ class RefusedCrowdsTest extends WithStagedNode {
     }
 
     private static JsonNode rowOf(List<JsonNode> rows, String track) {
-        return rows.stream().filter(row -> row.required("track").asString().equals(track)).findFirst().orElseThrow();
+        return rows.stream()
+                .filter(row -> row.required("track").asString().equals(track))
+                .findFirst()
+                .orElseThrow();
     }
 }

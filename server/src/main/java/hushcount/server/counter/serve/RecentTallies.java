@@ -1,8 +1,8 @@
 package hushcount.server.counter.serve;
 
-import hushcount.privacy.RefusedListeners;
 import hushcount.privacy.DaySecret;
 import hushcount.privacy.KeyCodec;
+import hushcount.privacy.RefusedListeners;
 import hushcount.privacy.Tallies;
 import hushcount.privacy.Tree;
 import hushcount.server.counter.query.KeyCounts;

@@ -1,12 +1,12 @@
 package hushcount.server.ledger.protocol;
 
 import hushcount.privacy.Activity;
-import hushcount.privacy.RefusedListeners;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.Delays;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.Prices;
+import hushcount.privacy.RefusedListeners;
 import hushcount.privacy.Tallies;
 import hushcount.privacy.admission.SampleAudit;
 import hushcount.server.ledger.slot.EffectLayout;

@@ -158,7 +158,13 @@ public final class SlotJudge {
 
     /** Appends the effect for the answer of {@link #dueNotes}. The caller adds the rows. */
     public void note(
-            Slot slot, EventColumns events, int event, long[][] keyHashes, int minuteOfDay, int due, ByteWriter effects) {
+            Slot slot,
+            EventColumns events,
+            int event,
+            long[][] keyHashes,
+            int minuteOfDay,
+            int due,
+            ByteWriter effects) {
         long head = turnTo(slot.region(), events, event);
         admission.note(due);
         record(slot.region(), head, events, event, keyHashes, minuteOfDay, true, effects);

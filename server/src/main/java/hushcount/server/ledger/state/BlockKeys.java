@@ -1,6 +1,5 @@
 package hushcount.server.ledger.state;
 
-import java.util.Arrays;
 import static hushcount.server.ledger.slot.SlotJudge.CAPACITY;
 
 import hushcount.privacy.KeyCodec;
@@ -12,6 +11,7 @@ import hushcount.wire.ByteWriter;
 import hushcount.wire.EventColumns;
 import hushcount.wire.SipHash;
 import hushcount.wire.SipLanes;
+import java.util.Arrays;
 
 /** The keys of a block's events, encoded and hashed. */
 public final class BlockKeys {

@@ -1,6 +1,5 @@
 package hushcount.server.ledger.state;
 
-import hushcount.privacy.RefusedListeners;
 import static hushcount.server.ledger.slot.SlotJudge.CAPACITY;
 
 import hushcount.formats.Minutes;
@@ -8,6 +7,7 @@ import hushcount.privacy.Activity;
 import hushcount.privacy.Delays;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Parameters;
+import hushcount.privacy.RefusedListeners;
 import hushcount.privacy.RuleVersions;
 import hushcount.privacy.Tallies;
 import hushcount.privacy.TallyRule;

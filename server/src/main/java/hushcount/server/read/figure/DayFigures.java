@@ -1,8 +1,5 @@
 package hushcount.server.read.figure;
 
-import java.util.function.Supplier;
-import java.util.Objects;
-import java.util.OptionalDouble;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Interval;
 import hushcount.privacy.KeptShare;
@@ -26,9 +23,12 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalDouble;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -135,7 +135,8 @@ public final class DayFigures {
                 minute,
                 published,
                 estimator -> estimator.change(since - midnight, minute - midnight, before, waypoints, count));
-        Supplier<Estimate> total = () -> Objects.requireNonNull(total(key, minute, waypoints, count).estimate());
+        Supplier<Estimate> total = () ->
+                Objects.requireNonNull(total(key, minute, waypoints, count).estimate());
         return new Figure(
                 published,
                 estimate == null
@@ -143,7 +144,8 @@ public final class DayFigures {
                         : notes.change(key, keyIndexOf(key), estimate, total, before, count, since, minute));
     }
 
-    private @Nullable Estimate estimate(int key, int minute, Interval published, Function<Estimator, Estimate> question) {
+    private @Nullable Estimate estimate(
+            int key, int minute, Interval published, Function<Estimator, Estimate> question) {
         Group group = groups.isEmpty() ? null : groups.get(key);
         if (group == null) {
             return null;
@@ -152,7 +154,8 @@ public final class DayFigures {
         if (kept.rows().isEmpty()) {
             return estimators.ask(group, estimator -> question.apply(estimator.atPrice(prices.stepOf(keys.get(key)))));
         }
-        OptionalDouble growth = estimators.ask(group, everyone -> DailyEstimator.growth(kept, everyone, minute - midnight));
+        OptionalDouble growth =
+                estimators.ask(group, everyone -> DailyEstimator.growth(kept, everyone, minute - midnight));
         return growth.isEmpty()
                 ? null
                 : DailyEstimator.of(

@@ -70,7 +70,9 @@ record Piece(Release day, int[] minutes, int from, int to, int askedKeys, long h
                         + (long) BYTES_PER_KEY_MINUTE * minutes.length
                         + (long) BYTES_PER_KEY_ANCHOR * anchors;
                 if (estimates) {
-                    bytes += BYTES_PER_KEY + (long) COPIES_OF_KEY * key.length + (long) BYTES_PER_NOTE_MINUTE * minutes.length;
+                    bytes += BYTES_PER_KEY
+                            + (long) COPIES_OF_KEY * key.length
+                            + (long) BYTES_PER_NOTE_MINUTE * minutes.length;
                 }
                 if (estimates && groups.add(Tallies.groupOf(day.parameters(), key))) {
                     bytes += BYTES_PER_GROUP

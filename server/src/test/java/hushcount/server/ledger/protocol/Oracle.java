@@ -1,10 +1,10 @@
 package hushcount.server.ledger.protocol;
 
-import hushcount.privacy.admission.SampleAudit;
 import static hushcount.server.ledger.Fixtures.FIELDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.formats.Minutes;
+import hushcount.privacy.admission.SampleAudit;
 import hushcount.server.ledger.Fixtures;
 import hushcount.server.ledger.Fixtures.Event;
 import hushcount.server.ledger.slot.Effects;

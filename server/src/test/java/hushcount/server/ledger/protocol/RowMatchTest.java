@@ -1,6 +1,5 @@
 package hushcount.server.ledger.protocol;
 
-import hushcount.privacy.RefusedListeners;
 import static hushcount.server.ledger.Fixtures.DAY;
 import static hushcount.server.ledger.Fixtures.GENESIS;
 import static hushcount.server.ledger.Fixtures.NOON;
@@ -13,6 +12,7 @@ import hushcount.privacy.Delays;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.Prices;
+import hushcount.privacy.RefusedListeners;
 import hushcount.privacy.Tallies;
 import hushcount.privacy.admission.SampleAudit;
 import hushcount.server.identity.Genesis;
@@ -109,7 +109,10 @@ class RowMatchTest implements Request.Reply {
         assertThat(rows.stream().map(row -> KeyCodec.keyIndex(row.key, 0)).filter(RefusedListeners::isIndex))
                 .as("each listener's note on each kind of key")
                 .containsExactlyInAnyOrder(
-                        RefusedListeners.indexOf(0), RefusedListeners.indexOf(0), RefusedListeners.indexOf(1), RefusedListeners.indexOf(1));
+                        RefusedListeners.indexOf(0),
+                        RefusedListeners.indexOf(0),
+                        RefusedListeners.indexOf(1),
+                        RefusedListeners.indexOf(1));
     }
 
     @Test

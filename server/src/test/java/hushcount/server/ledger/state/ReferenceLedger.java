@@ -1,11 +1,11 @@
 package hushcount.server.ledger.state;
 
-import hushcount.privacy.RefusedListeners;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Activity;
 import hushcount.privacy.Delays;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Parameters;
+import hushcount.privacy.RefusedListeners;
 import hushcount.privacy.Tallies;
 import hushcount.privacy.admission.Admission;
 import hushcount.privacy.admission.CapRule;
@@ -167,7 +167,9 @@ public final class ReferenceLedger {
         admission.note(notes);
         for (int index = 0; index < keys.size(); index++) {
             if ((notes >>> index & 1) != 0) {
-                count(minute, RefusedListeners.indexOf(index) + ":" + keys.get(index).key());
+                count(
+                        minute,
+                        RefusedListeners.indexOf(index) + ":" + keys.get(index).key());
             }
         }
         Arrays.setAll(states, index -> admission.capStates[index]);
