@@ -7,6 +7,7 @@ import hushcount.client.Limits;
 import hushcount.client.Transport;
 import hushcount.env.Environment;
 import hushcount.formats.Json;
+import hushcount.formats.Minutes;
 import hushcount.rpc.RpcHandler;
 import hushcount.server.admin.HeardWatermark;
 import hushcount.server.admin.Refusal;
@@ -77,6 +78,7 @@ public final class IngestService implements AutoCloseable {
     private final Peers peers;
     private final RpcHandler ledger;
     private final RpcHandler watermarks;
+    private final ReceiptDesk receipts;
     private final CellDoor door;
     private final VerdictTotals totals;
     private final Bookmarks bookmarks;
@@ -95,6 +97,7 @@ public final class IngestService implements AutoCloseable {
             Peers peers,
             RpcHandler ledger,
             RpcHandler watermarks,
+            ReceiptDesk receipts,
             PrometheusRegistry registry)
             throws IOException {
         this.env = env;
@@ -103,6 +106,7 @@ public final class IngestService implements AutoCloseable {
         this.peers = peers;
         this.ledger = ledger;
         this.watermarks = watermarks;
+        this.receipts = receipts;
         door = new CellDoor(env, peers, ledger);
         // The node that took them over HTTP counts these verdicts.
         peers.register(PeerMethod.ENVELOPE, envelope -> door.handle("", envelope, _ -> {}));
@@ -144,6 +148,7 @@ public final class IngestService implements AutoCloseable {
         if (!views.knowsTokens()) {
             throw new Refusal(503, "This node is cut off from the controller, so it cannot check the token.");
         }
+        requireTrace();
         View view = view();
         if (view.progress().holds(Progress.Hold.UNCLAIMED)) {
             throw new Refusal(503, Progress.UNCLAIMED_REASON);
@@ -154,6 +159,12 @@ public final class IngestService implements AutoCloseable {
         }
         return tokens.find(view.topology().tokens(), greeting.token())
                 .filter(token -> token.role() == Role.INGEST && TokenExpiry.works(token, views.realTime(env)));
+    }
+
+    private void requireTrace() {
+        if (!totals.hasLeftATrace()) {
+            throw new Refusal(503, "This node's disk takes no writes, and no other node has heard of its start yet.");
+        }
     }
 
     public String clusterId() {
@@ -231,6 +242,15 @@ public final class IngestService implements AutoCloseable {
                 : watermarks.handle(heard.encode());
     }
 
+    /** Answers {@link Ingest#RECEIPT_METHOD}. */
+    public CompletableFuture<byte[]> exchangeReceipt(String secret, byte[] shown) {
+        return receipts.exchange(producer(secret).orElseThrow().name(), shown);
+    }
+
+    public ReceiptDesk receipts() {
+        return receipts;
+    }
+
     private synchronized Routes routes() {
         View view = view();
         if (routes == null || routes.version() != view.version()) {
@@ -253,6 +273,7 @@ public final class IngestService implements AutoCloseable {
 
     /** A buffer with a column for each field that events need now. */
     public EventBuffer newBuffer(int expectedEvents) {
+        requireTrace();
         engine().follow(routes().forSelf());
         return engine().newBuffer(route().fields(), expectedEvents);
     }
@@ -341,6 +362,9 @@ public final class IngestService implements AutoCloseable {
                 sum = sum.plus(share.tally());
                 losses.addAll(share.losses());
             }
+        }
+        if (Minutes.day(view().progress().lostThroughMinute()) == day) {
+            losses.add("The cluster has lost part of that day's history, and perhaps of these totals.");
         }
         return new Totals(sum, missing, List.copyOf(losses));
     }

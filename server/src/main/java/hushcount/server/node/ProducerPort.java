@@ -30,6 +30,7 @@ public final class ProducerPort implements AutoCloseable {
         port.registerWithToken(Ingest.METHOD, ingest::ingestBatches);
         port.registerWithToken(Envelope.METHOD, ingest::relayBatches);
         port.registerWithToken(Watermark.METHOD, ingest::passWatermark);
+        port.registerWithToken(Ingest.RECEIPT_METHOD, ingest::exchangeReceipt);
         port.register(Ingest.ROUTE_METHOD, ingest::routeAfter);
     }
 
