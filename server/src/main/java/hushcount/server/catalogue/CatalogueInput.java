@@ -42,7 +42,7 @@ public record CatalogueInput(
     /** So many records are read ahead, to see which columns hold lists. */
     private static final int FIRST_RECORDS = 200;
 
-    /** The column of a file of changes that takes a record's item out. */
+    /** The column that takes a record's item out in a file of changes, and leaves the record out of a whole one. */
     public static final String WITHDRAWN = "withdrawn";
 
     /** What else a column of release dates is called, in lower case and without spaces or punctuation. */

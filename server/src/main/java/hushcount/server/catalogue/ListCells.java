@@ -21,8 +21,12 @@ final class ListCells {
 
     private static final int MOST_REMEMBERED = 10_000;
 
-    private static final Pattern OTHER_SEPARATOR = Pattern.compile(", ?|; ?| ?\\| ?| / | feat\\. | ft\\. ");
-    private static final Pattern OWN_SEPARATOR = Pattern.compile(Pattern.quote(Catalogue.VALUE_SEPARATOR) + "|;$");
+    /** Names that were taken from a page may have HTML's entities. */
+    private static final String NO_ENTITY_ENDS = "(?<!&(amp|quot|apos|lt|gt|#\\d{2,5}))";
+
+    private static final Pattern OTHER_SEPARATOR = Pattern.compile(", ?|" + NO_ENTITY_ENDS + "; ?| ?\\| ?| / | feat\\. | ft\\. ");
+    private static final Pattern OWN_SEPARATOR = Pattern.compile(
+            NO_ENTITY_ENDS + "(" + Pattern.quote(Catalogue.VALUE_SEPARATOR) + "|;$)");
     /** Titles and albums have semicolons of their own, as "Symphony No. 1; Tragic Overture" does. */
     private static final List<String> SPLIT_BY_DEFAULT = List.of("artist", "artist_id", "label", Catalogue.RELEASED);
 

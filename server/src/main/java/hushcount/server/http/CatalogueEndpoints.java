@@ -129,7 +129,7 @@ record CatalogueEndpoints(
         List<String> mainKey = parameters.keys().getFirst().fields();
         List<String> details = Stream.concat(
                         Catalogue.DETAILS.stream(),
-                        Stream.of(CatalogueInput.WITHDRAWN).filter(_ -> isUpdate))
+                        Stream.of(CatalogueInput.WITHDRAWN))
                 .filter(detail -> !mainKey.contains(detail))
                 .toList();
         Map<String, String> separators = new LinkedHashMap<>();

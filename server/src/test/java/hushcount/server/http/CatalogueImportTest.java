@@ -149,6 +149,20 @@ class CatalogueImportTest extends WithStagedNode {
     }
 
     @Test
+    void anEntitysSemicolonSplitsNoName() throws Exception {
+        store("", "track,artist\nhit,Simon &amp; Garfunkel; Ada");
+
+        assertThat(groups("artist")).containsExactlyInAnyOrder("Simon &amp; Garfunkel", "Ada");
+    }
+
+    @Test
+    void aWholeFileLeavesOutWhatIsWithdrawn() throws Exception {
+        store("", "track,artist,withdrawn\nhit,Ada,false\nhit,Bo,true");
+
+        assertThat(groups("artist")).containsExactly("Ada");
+    }
+
+    @Test
     void aNameMayHoldTheSeparatorInAnArrayOrIfNoneIsChosen() throws Exception {
         store("", "{\"track\":\"hit\",\"artist\":[\"Hi; Lo\"]}");
         assertThat(groups("artist")).containsExactly("Hi; Lo");
