@@ -24,9 +24,10 @@ final class ListCells {
     /** Names that were taken from a page may have HTML's entities. */
     private static final String NO_ENTITY_ENDS = "(?<!&(amp|quot|apos|lt|gt|#\\d{2,5}))";
 
-    private static final Pattern OTHER_SEPARATOR = Pattern.compile(", ?|" + NO_ENTITY_ENDS + "; ?| ?\\| ?| / | feat\\. | ft\\. ");
-    private static final Pattern OWN_SEPARATOR = Pattern.compile(
-            NO_ENTITY_ENDS + "(" + Pattern.quote(Catalogue.VALUE_SEPARATOR) + "|;$)");
+    private static final Pattern OTHER_SEPARATOR =
+            Pattern.compile(", ?|" + NO_ENTITY_ENDS + "; ?| ?\\| ?| / | feat\\. | ft\\. ");
+    private static final Pattern OWN_SEPARATOR =
+            Pattern.compile(NO_ENTITY_ENDS + "(" + Pattern.quote(Catalogue.VALUE_SEPARATOR) + "|;$)");
     /** Titles and albums have semicolons of their own, as "Symphony No. 1; Tragic Overture" does. */
     private static final List<String> SPLIT_BY_DEFAULT = List.of("artist", "artist_id", "label", Catalogue.RELEASED);
 

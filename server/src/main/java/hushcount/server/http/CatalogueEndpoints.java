@@ -127,9 +127,7 @@ record CatalogueEndpoints(
             throw new Refusal(400, "A catalogue describes one of the key's fields: " + parameters.fields() + ".");
         }
         List<String> mainKey = parameters.keys().getFirst().fields();
-        List<String> details = Stream.concat(
-                        Catalogue.DETAILS.stream(),
-                        Stream.of(CatalogueInput.WITHDRAWN))
+        List<String> details = Stream.concat(Catalogue.DETAILS.stream(), Stream.of(CatalogueInput.WITHDRAWN))
                 .filter(detail -> !mainKey.contains(detail))
                 .toList();
         Map<String, String> separators = new LinkedHashMap<>();
