@@ -29,3 +29,26 @@ So relief is the rule for a leader that holds verdicts up, within 30 s and whate
 
 **The question, written before the run.** With this rule and [one credit at a time](bugs/H3253.md), does one slow server still hold 258 to a third of their rate, and do they recover from a kill of all while the load goes on? Do slow followers now hold the rate down instead?
 Both faults showed only at that size, on machines whose hosts take uneven shares. Cells begin there, and the recount's traffic grows with their number. The load and faults are those of [the earlier run](scale-7.md#258-servers).
+
+It ran once, at d1fbe1b6, on other machines than before, and **without `train`,** which failed on the servers within the 100 s that it was given. That slows a start. It took 140 core-hours.
+Every event got a verdict, and 20,007 and 20,005 values agreed with the 6.2 and 1.3 billion that were acknowledged.
+
+| Offered, millions a second | Goodput before | Now | Ack p99 before; now, s |
+|---|---|---|---|
+| 4.5, the first minute | 4.5 | 4.5 | 9.6; 9.6 |
+| 8, a zone is cut off for 35 s | 4.4 | 7.4 | 41; 11 |
+| 8 | 5.1 | 8.5 | 75; 27 |
+| 15, two minutes | 5.3, 5.2 | 10.9, 16.5 | 104 to 131; 31 to 42 |
+| 35, two minutes | 18 | 17.5, 16.6 | 130 to 135; 44 to 82 |
+
+| A kill of all at 4.5 million | Before | Now |
+|---|---|---|
+| The probe's wait | 82 s, and then up to a minute | **Up to 127 s,** and in the third minute up to 82 |
+| Goodput in the next three minutes | 0, 3.0, 3.0 | 0, **0.7,** 3.9 |
+| The next release; releases have caught up | 242 s; 316 s | 148 s; 188 s |
+| Servers that spent over 5% of their core on reading rows, in the third minute | 9 to 21 | None |
+
+- **No server held the rate down for minutes, but this run does not prove that the rule did that.** The server that refused most was another in each minute. Only seven leads were offered for relief in the five minutes after the cold start, against 56 that were shifted. There may have been no machine as slow as the earlier one.
+- After the kill `status` named a dozen slow leaders at once. Ten leads were offered. Of three leaders that kept theirs for over a minute, all asked several times a second, and the followers that were looked at had next to no idle time.
+- The overload's goodput is no higher. Second leads still set it.
+- A zone's cut cost the probe 9.4 s, and its return 13 s, where they had cost 25 and 18.

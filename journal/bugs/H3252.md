@@ -11,4 +11,4 @@ The shift was late for another reason: a node that sends a copy is not measured,
 
 **Fix.** [None of those ends a spell of slow verdicts.](../slow-leaders.md) A node that was relieved takes its lead back only with processor time to spare.
 
-**Tests.** `OverloadTest.noBriefRespiteMakesASlowLeaderPassForSound` and `PlacementReconcilerTest.aNodeThatNeededReliefTakesItsLeadBackOnlyWithProcessorTimeToSpare`. **The run on 258 servers was not repeated.**
+**Tests.** `OverloadTest.noBriefRespiteMakesASlowLeaderPassForSound` and `PlacementReconcilerTest.aNodeThatNeededReliefTakesItsLeadBackOnlyWithProcessorTimeToSpare`. [The run was repeated](../slow-leaders.md#on-258-servers) once, on other machines, and no server held the rate down so.

@@ -1,6 +1,6 @@
 # H3253: 258 servers had not recovered three minutes after a kill of all
 
-**Found by** a model's [run on 258 servers](../scale-7.md#where-the-time-goes), once, at e4907f37. Counts were right.
+**Found by** a model's [run on 258 servers](../scale-7.md#where-the-time-goes), once, at e4907f37. Counts were right. **It is only partly mended.**
 
 **How it showed.** Verdicts came after 82 s, but the cluster took 3.0 of 4.5 million events a second until the load ended. The next release came after 242 s.
 
@@ -23,8 +23,9 @@ In the simulation, 18 nodes restart, and three send their rows through one queue
 
 **What failed.** Slow processors alone did not show it there, since requests then wait as long as answers. Allowing two unanswered credits gained a third at best, since each late answer still brought another.
 
-**What is left.** Late rows are asked of all three copies, so three slow ones each send them. Answers that take over 10 s are lost and asked for again. **The run on 258 servers was not repeated.**
+**What is left.** Late rows are asked of all three copies, so three slow ones each send them. Answers that take over 10 s are lost and asked for again.
+[On 258 servers](../slow-leaders.md#on-258-servers) that work now ended two minutes after the kill, and releases had caught up after 188 s, not 316. But events still waited up to two minutes, and the cluster took 3.9 of 4.5 million a second in the third.
 
 **Cost.** A new stream on a slow link waits for the answer that is under way.
 
-**Test.** `ShuffleTest.slowNodesSendNoRowOverAndOverAfterARestartOfAll`.
+**Test.** `ShuffleTest.slowNodesSendNoRowOverAndOverAfterARestartOfAll`. `threeSlowCopiesShareTheWorkOfARecount` is a known bug.

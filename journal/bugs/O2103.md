@@ -8,7 +8,7 @@
 
 **Fix.** A hand-over's time [grows with what the heir lacks](../slow-leaders.md), and no entry is let in meanwhile. A failed try counts as a slow verdict.
 
-**Seen,** twice: the tester's script had its hand-over after 54 and 38 s. In the second run the first try took 3.7 of its 4.7 s.
+**Seen,** three times: the tester's script had its hand-over after 54, 38 and 36 s. In the second run the first try took 3.7 of its 4.7 s.
 
 **Cost.** If an heir behind a slow link dies during the hand-over, events wait up to 9 s, and not 0.7.
 

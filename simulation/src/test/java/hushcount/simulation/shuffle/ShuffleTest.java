@@ -3,6 +3,7 @@ package hushcount.simulation.shuffle;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.env.Environment;
+import hushcount.fixtures.KnownBug;
 import hushcount.rpc.RpcHandler;
 import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
@@ -136,6 +137,14 @@ class ShuffleTest {
     void slowNodesSendNoRowOverAndOverAfterARestartOfAll(int cellSize, int bytesAMilli) {
         assertThat(bytesSentByATripleAfterARestart(cellSize, bytesAMilli))
                 .isLessThan(4 * bytesSentByATripleAfterARestart(cellSize, 100_000));
+    }
+
+    @Test
+    @KnownBug(ids = "H3253", shownBy = "the bytes that three slow copies send")
+    void threeSlowCopiesShareTheWorkOfARecount() {
+        assertThat(bytesSentByATripleAfterARestart(CELL, 2000))
+                .as("the bytes that three slow copies send")
+                .isLessThan(2 * bytesSentByATripleAfterARestart(CELL, 100_000));
     }
 
     @Test
