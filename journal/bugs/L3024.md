@@ -23,7 +23,7 @@
 **Then still open.** Fewer than that, or early records among others, are refused and counted in the totals, and the offsets pass them, as they do `late` ones. `norAreAFewThatWouldCountAMinuteLater` is the expected failure.
 A whole fix would hold such records and send them again, with the partition's offset kept behind them.
 
-**The rest.** Without `--refused` or `--refused-topic`, the connector now keeps every `late`, `early` and `invalid` record in a file in its working folder, and syncs that before it commits. If it cannot, it fails. The other guards stay.
+**The rest.** Without `--refused` or `--refused-topic`, the connector now keeps every `late`, `early` and `invalid` record in a file in its working folder, and syncs that before it commits. If it cannot, it fails, and as a rule at its start ([N3540](N3540.md)). The other guards stay.
 
 | Option | Why not |
 |---|---|
@@ -33,4 +33,4 @@ A whole fix would hold such records and send them again, with the partition's of
 
 **Cost.** The file names listeners, and grows until someone empties it. An early record is kept, and is not sent again by itself.
 
-**Tests.** `UploaderTest.aConnectorKeepsEveryRecordThatItPassesUncountedButNoCappedOne` and `andPassesNoneThatItCannotKeep` replace the expected failure, which demanded that the connector stop.
+**Tests.** `UploaderTest.aConnectorKeepsEveryRecordThatItPassesUncountedButNoCappedOne` and `andNeitherStartsNorPassesOneIfItCannotKeepThem` replace the expected failure, which demanded that the connector stop.

@@ -1,5 +1,7 @@
 package hushcount.cli.send;
 
+import hushcount.cli.api.Failure;
+import java.nio.file.Files;
 import hushcount.wire.Verdict;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -20,7 +22,13 @@ final class LostRecords implements Refusals {
     private final Refusals shown = new RefusalSamples("");
     private volatile @Nullable Refusals file;
 
+    /** Fails now if the file could not be made, or else one listener's record would decide when the connector stops. */
     LostRecords(Path path) {
+        Path whole = path.toAbsolutePath();
+        if (!Files.isWritable(Files.exists(whole) ? whole : whole.resolveSibling(""))) {
+            throw new Failure("records that cannot count would be kept in " + whole
+                    + ", which cannot be written. Give --refused or --refused-topic.");
+        }
         this.path = path;
     }
 
@@ -45,12 +53,7 @@ final class LostRecords implements Refusals {
     private Refusals opened() throws IOException {
         Refusals open = file;
         if (open == null) {
-            try {
-                open = new RefusalFile(path);
-            } catch (IOException e) {
-                throw new IOException(
-                        path.toAbsolutePath() + " cannot be opened, so give --refused or --refused-topic", e);
-            }
+            open = new RefusalFile(path);
             file = open;
             Progress.note("Late, early and invalid records are kept in " + path.toAbsolutePath()
                     + ", which names listeners. --refused or --refused-topic gives them another place.");

@@ -118,10 +118,14 @@ class UploaderTest {
     }
 
     @Test
-    void andPassesNoneThatItCannotKeep(@TempDir Path work) {
-        Refusals nowhere = new LostRecords(work.resolve("absent/refused"));
+    void andNeitherStartsNorPassesOneIfItCannotKeepThem(@TempDir Path work) throws IOException {
+        Path kept = work.resolve("folder/refused");
+        assertThatThrownBy(() -> new LostRecords(kept)).hasMessageContaining("--refused");
 
-        assertThatThrownBy(() -> receiptAfter(1, Verdict.LATE, nowhere)).hasMessageContaining("--refused");
+        Files.createDirectory(kept.getParent());
+        Refusals nowhere = new LostRecords(kept);
+        Files.delete(kept.getParent());
+        assertThatThrownBy(() -> receiptAfter(1, Verdict.LATE, nowhere)).hasMessageContaining("cannot write");
     }
 
     private Receipt receiptAfter(int events, Verdict refusal, Refusals refusals) throws Exception {
