@@ -69,6 +69,8 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
         /** Whether another node's snapshot of that size may be copied. Its room on the disk is kept until the copy has ended. */
         boolean admitsCopy(int shard, long bytes, long replacedBytes);
 
+        void noteCopied(int shard, long bytes);
+
         void copyEnded(int shard);
 
         /** See {@link LoadOrder}. */
@@ -255,6 +257,11 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
         return slotAllowance > 0;
     }
 
+    /** Whether its allowance is too small for all of its slots. */
+    boolean lacksMemory() {
+        return neededBytes() > slotAllowance;
+    }
+
     /** Whether events would notice the time that its slots take to open. */
     boolean isLarge() {
         Loaded state = loaded;
@@ -314,6 +321,12 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
 
     int firstKeptDay() {
         return firstKeptDay.get();
+    }
+
+    /** The first day of which it has listeners, or else the largest number. */
+    final int oldestDay() {
+        Loaded state = loaded;
+        return state == null ? Integer.MAX_VALUE : state.files.days().stream().findFirst().orElse(Integer.MAX_VALUE);
     }
 
     int agreedFirstDay() {
@@ -529,6 +542,11 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
     }
 
     @Override
+    public void noteCopied(long bytes) {
+        surroundings.noteCopied(shard, bytes);
+    }
+
+    @Override
     public void copyEnded() {
         surroundings.copyEnded(shard);
     }
@@ -721,8 +739,10 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
         addToSeed(seed);
         HashRange range = child.state().standing().range();
         write(child.state().encode(), state.files.capture(range), seed);
+        // A leader that is short closes its upper slots first, and those are the child's.
+        long openBytes = state.judge.slotBytes() - (lacksMemory() ? state.judge.neededBytes() / 2 : 0);
         var left = new Inheritance(
-                Capture.listingIn(seed), state.files.openRuns(), new CompletableFuture<>(), state.judge.slotBytes());
+                Capture.listingIn(seed), state.files.openRuns(), new CompletableFuture<>(), openBytes, oldestDay());
         setting.threads.inheritances.leave(child.shard(), left);
         try {
             surroundings.childBorn(child.shard(), seed);

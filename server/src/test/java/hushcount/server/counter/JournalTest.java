@@ -1,5 +1,6 @@
 package hushcount.server.counter;
 
+import hushcount.server.store.DiskGuard;
 import static hushcount.server.counter.CounterCluster.DAY;
 import static hushcount.server.counter.CounterCluster.MIDNIGHT;
 import static hushcount.server.counter.CounterCluster.SHARDS;
@@ -67,6 +68,7 @@ class JournalTest {
                 var journal = new Journal(
                         Environment.SYSTEM,
                         crashBeforeCheckpointsOf(MIDNIGHT, cluster).getParent(),
+                        DiskGuard.none(),
                         0);
                 var log = new DayLog(cluster.file(NODE, 0, DAY, "log"))) {
             Files.createDirectories(cluster.file(NODE, 0, DAY, "log").getParent());
@@ -103,6 +105,7 @@ class JournalTest {
                 var journal = new Journal(
                         Environment.SYSTEM,
                         crashBeforeCheckpointsOf(MIDNIGHT + 1, own).getParent(),
+                        DiskGuard.none(),
                         0)) {
             crashBeforeCheckpointsOf(MIDNIGHT + 1, other);
             journal.follow(MIDNIGHT + 2);

@@ -1,5 +1,9 @@
 package hushcount.server.ledger;
 
+import java.io.UncheckedIOException;
+import hushcount.server.store.Directories;
+import hushcount.server.raft.Replica;
+import java.util.Set;
 import static hushcount.server.ledger.BareLedgers.until;
 import static hushcount.server.ledger.Fixtures.NOON;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -40,6 +44,7 @@ class HeadStartTest {
 
     private final LateViews late = new LateViews();
     private BareLedgers ledgers;
+    private volatile Replica replicaOfA;
 
     private static final class LateViews extends StagedViews {
         void arrive(View first) {
@@ -59,6 +64,10 @@ class HeadStartTest {
                 List.of("a", "b", "c"));
         assertThat(ledgers.send(1, EVENT).verdict(0)).isIn(Verdict.COUNTED, Verdict.DUPLICATE);
         until(() -> Files.exists(root.resolve("a/ledger/leads")) && isReady());
+        until(() -> {
+            replicaOfA.snapshotSoon();
+            return hasListenersInASnapshot(root.resolve("a/raft"));
+        });
         ledgers.stop("a");
         given.clear();
 
@@ -95,6 +104,32 @@ class HeadStartTest {
         assertThat(given.get("loadAhead").isLoaded()).isFalse();
     }
 
+    @Test
+    void aCopyWhoseListenersAreDueForErasureIsDroppedAtOnce() throws IOException {
+        // This stands in for a's own head start, whose horizon only a wait until midnight would move.
+        UpgradingMachine loaded = (UpgradingMachine) given.get("loadAhead");
+        RaftHost idle = (RaftHost) Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {RaftHost.class},
+                (_, method, _) -> method.getName().equals("storedGroups") ? Set.of(1L) : null);
+        var headStart = new HeadStart(Environment.SYSTEM, "a", idle, ledgers.directoryOf("a").resolve("ledger"));
+        headStart.begin(1L << 30, (_, _) -> loaded);
+
+        headStart.goOn(Minutes.day(NOON) + 1);
+
+        assertThat(loaded.isLoaded()).isFalse();
+    }
+
+    private static boolean hasListenersInASnapshot(Path raft) {
+        try {
+            return Directories.filesUnder(raft).stream()
+                    .anyMatch(file -> file.toString().endsWith(".run")
+                            && Files.exists(file.getParent().resolveSibling(".label")));
+        } catch (IOException | UncheckedIOException changedMeanwhile) {
+            return false;
+        }
+    }
+
     private boolean isReady() {
         return ledgers.copy("a", 1).filter(copy -> copy.ready()).isPresent();
     }
@@ -105,7 +140,11 @@ class HeadStartTest {
                     if (arguments != null && arguments[arguments.length - 1] instanceof LedgerMachine machine) {
                         given.put(method.getName(), machine);
                     }
-                    return method.invoke(host, arguments);
+                    Object result = method.invoke(host, arguments);
+                    if (result instanceof Replica opened) {
+                        replicaOfA = opened;
+                    }
+                    return result;
                 });
     }
 }

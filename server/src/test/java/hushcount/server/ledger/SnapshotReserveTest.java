@@ -1,5 +1,6 @@
 package hushcount.server.ledger;
 
+import java.util.concurrent.atomic.AtomicLong;
 import static hushcount.server.ledger.BareLedgers.until;
 import static hushcount.server.ledger.Fixtures.DAY;
 import static hushcount.server.ledger.Fixtures.NOON;
@@ -53,6 +54,18 @@ class SnapshotReserveTest {
         assertThat(room.claim(2, 200, 0)).isFalse();
         room.release(1);
         assertThat(room.claim(2, 200, 0)).isTrue();
+    }
+
+    @Test
+    void theWrittenPartOfASnapshotDoesNotCountTwice() {
+        var freeBytes = new AtomicLong(1000);
+        var room = new DiskGuard(freeBytes::get, 0);
+        assertThat(room.claim(1, 800, 0)).isTrue();
+
+        freeBytes.addAndGet(-700);
+        room.noteWritten(1, 700);
+
+        assertThat(room.unclaimedAboveFloorBytes()).isEqualTo(200);
     }
 
     @Test
