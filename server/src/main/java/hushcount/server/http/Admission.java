@@ -21,7 +21,6 @@ final class Admission {
     private static final int KEPT_DIVISOR = 4;
     private static final int SHARE_DIVISOR = 16;
 
-
     private final int mostRequests;
     private final long budgetBytes;
     private final long mostRequestBytes;

@@ -34,6 +34,7 @@ enum RequestClass {
 
     Admission newAdmission(HeapShares heap, SharedHeap shared) {
         long leastShareBytes = role == Role.ANALYST ? ReadEndpoints.SMALL_DOWNLOAD_HEAP_BYTES : 0;
-        return new Admission(mostRequests, budget.applyAsLong(heap), heap.largestHttpRequest(), leastShareBytes, shared);
+        return new Admission(
+                mostRequests, budget.applyAsLong(heap), heap.largestHttpRequest(), leastShareBytes, shared);
     }
 }

@@ -1,6 +1,5 @@
 package hushcount.server.http;
 
-import hushcount.env.Environment;
 import hushcount.env.Urgency;
 import hushcount.formats.input.BadInputException;
 import hushcount.server.admin.Refusal;
@@ -80,7 +79,8 @@ final class Router extends Handler.Abstract {
         this.limits = limits;
         this.testCluster = testCluster;
         this.lanes = lanes;
-        queues = ReadQueues.forCores(Runtime.getRuntime().availableProcessors(), THREADS::getCurrentThreadCpuTime, verdictsWait);
+        queues = ReadQueues.forCores(
+                Runtime.getRuntime().availableProcessors(), THREADS::getCurrentThreadCpuTime, verdictsWait);
         readPace = new ReadPace(Runtime.getRuntime().availableProcessors(), System.nanoTime(), verdictsWait);
         seconds = Histogram.builder()
                 .name("hushcount_http_request_seconds")

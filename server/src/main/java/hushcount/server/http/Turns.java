@@ -1,7 +1,7 @@
 package hushcount.server.http;
 
-import hushcount.env.Urgency;
 import hushcount.env.Clock;
+import hushcount.env.Urgency;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -57,10 +57,22 @@ final class Turns {
 
     /** @param threadNanos the processor time of the thread that asks */
     Turns(int cores, Clock clock, LongSupplier threadNanos, Sleeper sleeper, BooleanSupplier verdictsWait) {
-        this(cores, clock, threadNanos, sleeper, verdictsWait, new ProcessorShare(cores, BURST, clock.nanoTime(), verdictsWait));
+        this(
+                cores,
+                clock,
+                threadNanos,
+                sleeper,
+                verdictsWait,
+                new ProcessorShare(cores, BURST, clock.nanoTime(), verdictsWait));
     }
 
-    private Turns(int cores, Clock clock, LongSupplier threadNanos, Sleeper sleeper, BooleanSupplier verdictsWait, ProcessorShare share) {
+    private Turns(
+            int cores,
+            Clock clock,
+            LongSupplier threadNanos,
+            Sleeper sleeper,
+            BooleanSupplier verdictsWait,
+            ProcessorShare share) {
         this.verdictsWait = verdictsWait;
         this.clock = clock;
         this.threadNanos = threadNanos;

@@ -27,7 +27,8 @@ final class Inheritances implements AutoCloseable {
      * @param oldestDay of which they may have listeners
      */
     @SuppressWarnings("ArrayRecordComponent") // Never compared.
-    record Inheritance(byte[] seedFiles, OpenRuns runs, CompletableFuture<SplitSlots> slots, long slotBytes, int oldestDay) {
+    record Inheritance(
+            byte[] seedFiles, OpenRuns runs, CompletableFuture<SplitSlots> slots, long slotBytes, int oldestDay) {
         void discard() {
             var _ = slots.thenAccept(SplitSlots::close);
         }
@@ -75,7 +76,9 @@ final class Inheritances implements AutoCloseable {
     synchronized void discardUnclaimed(int firstKeptDay) {
         for (int child : List.copyOf(byChild.keySet())) {
             Left left = byChild.get(child);
-            if (left != null && (left.inheritance.oldestDay < firstKeptDay || clock.nanoTime() - left.atNanos > UNCLAIMED_FOR.toNanos())) {
+            if (left != null
+                    && (left.inheritance.oldestDay < firstKeptDay
+                            || clock.nanoTime() - left.atNanos > UNCLAIMED_FOR.toNanos())) {
                 discard(child);
             }
         }

@@ -326,7 +326,9 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
     /** The first day of which it has listeners, or else the largest number. */
     final int oldestDay() {
         Loaded state = loaded;
-        return state == null ? Integer.MAX_VALUE : state.files.days().stream().findFirst().orElse(Integer.MAX_VALUE);
+        return state == null
+                ? Integer.MAX_VALUE
+                : state.files.days().stream().findFirst().orElse(Integer.MAX_VALUE);
     }
 
     int agreedFirstDay() {

@@ -111,8 +111,7 @@ public final class FileCopier implements AutoCloseable {
     }
 
     /** The same for a sealed directory, but it links to the files that the stock has, and only the others must fit. */
-    public void fetch(String node, String kind, String name, Path target, Room room, Stock stock)
-            throws IOException {
+    public void fetch(String node, String kind, String name, Path target, Room room, Stock stock) throws IOException {
         Directories.deleteTree(target);
         var listing = new ByteReader(
                 call(node, PeerMethod.OPEN_FILES, request().writeString(kind).writeString(name)));

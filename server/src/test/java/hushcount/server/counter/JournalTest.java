@@ -1,6 +1,5 @@
 package hushcount.server.counter;
 
-import hushcount.server.store.DiskGuard;
 import static hushcount.server.counter.CounterCluster.DAY;
 import static hushcount.server.counter.CounterCluster.MIDNIGHT;
 import static hushcount.server.counter.CounterCluster.SHARDS;
@@ -12,6 +11,7 @@ import hushcount.fixtures.Eventually;
 import hushcount.privacy.Parameters;
 import hushcount.server.counter.file.DayLog;
 import hushcount.server.counter.journal.Journal;
+import hushcount.server.store.DiskGuard;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

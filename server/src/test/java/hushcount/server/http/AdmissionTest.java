@@ -1,17 +1,17 @@
 package hushcount.server.http;
 
-import java.util.concurrent.Future;
-import java.util.stream.Stream;
-import hushcount.server.store.HeapShares;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import hushcount.server.store.HeapShares;
 import hushcount.server.view.HeapLender;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class AdmissionTest {

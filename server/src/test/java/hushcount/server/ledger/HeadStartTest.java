@@ -1,9 +1,5 @@
 package hushcount.server.ledger;
 
-import java.io.UncheckedIOException;
-import hushcount.server.store.Directories;
-import hushcount.server.raft.Replica;
-import java.util.Set;
 import static hushcount.server.ledger.BareLedgers.until;
 import static hushcount.server.ledger.Fixtures.NOON;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,9 +8,11 @@ import hushcount.env.Environment;
 import hushcount.formats.Minutes;
 import hushcount.server.ledger.Fixtures.Event;
 import hushcount.server.raft.RaftHost;
+import hushcount.server.raft.Replica;
 import hushcount.server.raft.host.RatisHost;
 import hushcount.server.raft.host.TestGroup;
 import hushcount.server.raft.link.GroupLink;
+import hushcount.server.store.Directories;
 import hushcount.server.view.LedgerShard;
 import hushcount.server.view.Placement;
 import hushcount.server.view.StagedViews;
@@ -23,12 +21,14 @@ import hushcount.wire.HashRange;
 import hushcount.wire.Verdict;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -112,7 +112,8 @@ class HeadStartTest {
                 getClass().getClassLoader(),
                 new Class<?>[] {RaftHost.class},
                 (_, method, _) -> method.getName().equals("storedGroups") ? Set.of(1L) : null);
-        var headStart = new HeadStart(Environment.SYSTEM, "a", idle, ledgers.directoryOf("a").resolve("ledger"));
+        var headStart = new HeadStart(
+                Environment.SYSTEM, "a", idle, ledgers.directoryOf("a").resolve("ledger"));
         headStart.begin(1L << 30, (_, _) -> loaded);
 
         headStart.goOn(Minutes.day(NOON) + 1);

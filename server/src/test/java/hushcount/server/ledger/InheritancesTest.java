@@ -21,7 +21,8 @@ class InheritancesTest implements Clock {
     @BeforeEach
     void split() {
         inheritances.leave(
-                CHILD, new Inheritance(SEED, OpenRuns.NONE, CompletableFuture.completedFuture(new SplitSlots()), 0, DAY));
+                CHILD,
+                new Inheritance(SEED, OpenRuns.NONE, CompletableFuture.completedFuture(new SplitSlots()), 0, DAY));
     }
 
     @Test

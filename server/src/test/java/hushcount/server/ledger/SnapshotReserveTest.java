@@ -1,6 +1,5 @@
 package hushcount.server.ledger;
 
-import java.util.concurrent.atomic.AtomicLong;
 import static hushcount.server.ledger.BareLedgers.until;
 import static hushcount.server.ledger.Fixtures.DAY;
 import static hushcount.server.ledger.Fixtures.NOON;
@@ -15,6 +14,7 @@ import hushcount.server.store.DiskGuard;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 

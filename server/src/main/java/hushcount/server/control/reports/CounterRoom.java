@@ -81,7 +81,8 @@ public final class CounterRoom {
         }
         boolean counts = reports.counter(node, shard)
                 .filter(NodeReport.CounterCopy::current)
-                .filter(copy -> sealedMinute - (copy.firstMinute() + copy.digests().size() - 1) <= MOST_MINUTES_BEHIND)
+                .filter(copy ->
+                        sealedMinute - (copy.firstMinute() + copy.digests().size() - 1) <= MOST_MINUTES_BEHIND)
                 .isPresent();
         return counts && !report.get().memory().full() ? Long.MAX_VALUE : rowBytesThatFit(report.get());
     }

@@ -1,6 +1,5 @@
 package hushcount.server.counter.journal;
 
-import hushcount.server.store.DiskGuard;
 import hushcount.env.Environment;
 import hushcount.env.Urgency;
 import hushcount.formats.Minutes;
@@ -8,6 +7,7 @@ import hushcount.server.counter.file.Checkpoint;
 import hushcount.server.counter.file.DamageException;
 import hushcount.server.counter.file.DayContents;
 import hushcount.server.store.Directories;
+import hushcount.server.store.DiskGuard;
 import hushcount.server.store.HeapShares;
 import hushcount.server.view.Worker;
 import java.io.IOException;

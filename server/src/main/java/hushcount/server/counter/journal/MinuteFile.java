@@ -1,10 +1,10 @@
 package hushcount.server.counter.journal;
 
-import hushcount.server.store.DiskGuard;
 import hushcount.server.counter.file.Section;
 import hushcount.server.counter.file.Section.Kind;
 import hushcount.server.store.DirectOutput;
 import hushcount.server.store.Directories;
+import hushcount.server.store.DiskGuard;
 import hushcount.wire.ByteWriter;
 import java.io.IOException;
 import java.nio.file.Files;

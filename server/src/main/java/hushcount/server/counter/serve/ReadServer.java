@@ -135,13 +135,14 @@ public final class ReadServer implements AutoCloseable {
 
     /** It takes turns with others, a shard at a time. */
     private CompletableFuture<List<Optional<byte[]>>> answerLarge(ReadRequest request) {
-        return (request.scan() ? scans : largeLookUps).submit(
-                request.rank(),
-                request.timeout(),
-                request.bulk() ? ROOM_OF_BULK_REQUEST : 1,
-                request.parts().stream()
-                        .<Supplier<Optional<byte[]>>>map(part -> () -> answer(request, part))
-                        .toList());
+        return (request.scan() ? scans : largeLookUps)
+                .submit(
+                        request.rank(),
+                        request.timeout(),
+                        request.bulk() ? ROOM_OF_BULK_REQUEST : 1,
+                        request.parts().stream()
+                                .<Supplier<Optional<byte[]>>>map(part -> () -> answer(request, part))
+                                .toList());
     }
 
     /** Empty unless this copy holds the shard as it was published. */

@@ -1,8 +1,7 @@
 package hushcount.server.counter.tally;
 
-import hushcount.server.store.LruCache;
 import hushcount.server.store.HeapShares;
-import java.util.LinkedHashMap;
+import hushcount.server.store.LruCache;
 
 /**
  * The exact counts of listed keys at the ends of long spans that were read last, so that a release late in the day

@@ -1,6 +1,5 @@
 package hushcount.server.ledger.files;
 
-import java.util.concurrent.ConcurrentHashMap;
 import hushcount.privacy.Calibration;
 import hushcount.server.ledger.slot.ImageIndex;
 import hushcount.server.store.DamagedFileException;
@@ -18,6 +17,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The folder {@code day-N}, with a day's key and files. A snapshot has one of the same name, with links to them. */

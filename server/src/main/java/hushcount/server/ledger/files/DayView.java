@@ -1,11 +1,10 @@
 package hushcount.server.ledger.files;
 
-import java.util.function.UnaryOperator;
+import hushcount.server.ledger.files.PendingEffects.Piece;
+import hushcount.server.ledger.slot.EffectLayout;
 import hushcount.server.ledger.slot.Effects;
 import hushcount.server.ledger.slot.Excerpt;
 import hushcount.server.ledger.slot.ImageIndex;
-import hushcount.server.ledger.files.PendingEffects.Piece;
-import hushcount.server.ledger.slot.EffectLayout;
 import hushcount.server.ledger.slot.ImageSource;
 import hushcount.server.ledger.slot.Repacker;
 import hushcount.server.ledger.slot.Replayer;
@@ -15,6 +14,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /**

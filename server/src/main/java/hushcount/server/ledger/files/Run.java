@@ -1,9 +1,9 @@
 package hushcount.server.ledger.files;
 
-import hushcount.server.ledger.slot.ImageParts;
 import hushcount.server.ledger.files.PendingEffects.Piece;
 import hushcount.server.ledger.slot.EffectPacker;
 import hushcount.server.ledger.slot.Effects;
+import hushcount.server.ledger.slot.ImageParts;
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
 import hushcount.wire.HashRange;

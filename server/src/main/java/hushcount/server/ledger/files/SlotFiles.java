@@ -27,7 +27,8 @@ record SlotFiles(
 
     /** The image's bytes for each effect that it reflects. */
     long imageBytesOfId() {
-        return imageBytes() / (idFiles.stream().mapToLong(file -> file.idsOf(range)).sum() + 1);
+        return imageBytes()
+                / (idFiles.stream().mapToLong(file -> file.idsOf(range)).sum() + 1);
     }
 
     /** A slot that has no tail lacks none of the runs, and so keeps none of them from being deleted. */

@@ -1,15 +1,15 @@
 package hushcount.server.ledger.protocol;
 
-import hushcount.server.ledger.files.Ranges;
-import java.util.ArrayList;
 import hushcount.privacy.Calibration;
 import hushcount.server.ledger.files.RangeIndex;
+import hushcount.server.ledger.files.Ranges;
 import hushcount.server.ledger.files.SlotInfo;
 import hushcount.server.ledger.slot.Effects;
 import hushcount.server.ledger.slot.Slot;
 import hushcount.wire.ByteWriter;
 import hushcount.wire.EventColumns;
 import hushcount.wire.HashRange;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;

@@ -1,18 +1,17 @@
 package hushcount.server.ledger.protocol;
 
-import hushcount.wire.EventBatch;
-import hushcount.server.ledger.files.Ranges;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Calibration;
+import hushcount.server.ledger.files.Ranges;
 import hushcount.server.ledger.files.SlotInfo;
 import hushcount.server.ledger.protocol.DaySlots.Held;
 import hushcount.server.ledger.slot.Effects;
 import hushcount.server.ledger.slot.Slot;
+import hushcount.wire.EventBatch;
 import hushcount.wire.HashRange;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;

@@ -1,9 +1,9 @@
 package hushcount.server.ledger.protocol;
 
-import hushcount.server.ledger.slot.Slot;
 import hushcount.server.ledger.files.IdQueries;
 import hushcount.server.ledger.files.SlotInfo;
 import hushcount.server.ledger.slot.Effects;
+import hushcount.server.ledger.slot.Slot;
 import hushcount.wire.HashRange;
 import java.io.IOException;
 import java.util.Map;

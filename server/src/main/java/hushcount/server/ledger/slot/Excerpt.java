@@ -50,7 +50,7 @@ public final class Excerpt {
         return listeners.length;
     }
 
-    /** @param tailIds about how many of the tail's effects are its listeners' */
+    /** Reads the image's part. The filter gets room for so many more ids, of the tail's effects that will be picked. */
     public Slot read(Calibration calibration, HashRange range, ImageIndex index, ImageParts image, long tailIds)
             throws IOException {
         var layout = new HeadLayout(calibration.parameters());

@@ -40,7 +40,8 @@ final class ImageWindow implements AutoCloseable {
             for (next = first + 1; next < parts; next++) {
                 long end = endOf.applyAsLong(next);
                 if (end > to
-                        && (end - from > USUAL_BYTES || startOf.applyAsLong(next) - to > ImageParts.LARGEST_GAP_BYTES)) {
+                        && (end - from > USUAL_BYTES
+                                || startOf.applyAsLong(next) - to > ImageParts.LARGEST_GAP_BYTES)) {
                     break;
                 }
                 to = end;

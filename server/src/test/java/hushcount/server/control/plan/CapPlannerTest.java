@@ -1,6 +1,5 @@
 package hushcount.server.control.plan;
 
-import hushcount.server.store.MemoryShares;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.env.Environment;
@@ -24,6 +23,7 @@ import hushcount.server.ledger.ListenerSize;
 import hushcount.server.settings.Lateness;
 import hushcount.server.settings.Settings;
 import hushcount.server.settings.SettingsToml;
+import hushcount.server.store.MemoryShares;
 import hushcount.server.view.Day;
 import java.io.IOException;
 import java.lang.reflect.Proxy;

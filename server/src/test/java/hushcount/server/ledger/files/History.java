@@ -1,7 +1,5 @@
 package hushcount.server.ledger.files;
 
-import java.util.stream.Collectors;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.privacy.Calibration;
@@ -20,7 +18,9 @@ import java.lang.reflect.Proxy;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** A day's effects as a leader would log them, kept whole in memory, and the check that files hold exactly a part of them. */

@@ -1,6 +1,5 @@
 package hushcount.server.ledger.files;
 
-import hushcount.server.ledger.slot.Slot;
 import static hushcount.server.ledger.files.History.CALIBRATION;
 import static hushcount.server.ledger.files.History.TINY;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import hushcount.env.Environment;
 import hushcount.server.ledger.slot.AuditException;
 import hushcount.server.ledger.slot.Effects;
+import hushcount.server.ledger.slot.Slot;
 import hushcount.server.raft.host.DamageTest;
 import hushcount.server.store.DamagedFileException;
 import hushcount.server.store.Directories;

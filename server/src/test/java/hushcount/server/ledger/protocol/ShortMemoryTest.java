@@ -19,9 +19,11 @@ class ShortMemoryTest extends LoneLeader {
     @BeforeEach
     void outgrowTheMemory() throws IOException {
         for (int first = 0; first < LISTENERS; first += 20) {
-            submit(T0, Fixtures.batch(IntStream.range(first, first + 20)
-                    .mapToObj(this::newEventOf)
-                    .toArray(Event[]::new)));
+            submit(
+                    T0,
+                    Fixtures.batch(IntStream.range(first, first + 20)
+                            .mapToObj(this::newEventOf)
+                            .toArray(Event[]::new)));
             run(true);
             for (int step = 0; step < 4; step++) {
                 leader.tendFiles();
