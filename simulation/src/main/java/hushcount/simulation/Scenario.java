@@ -54,7 +54,12 @@ public record Scenario(
     /** Growth is listed twice, since hardly anything else splits a ledger. */
     private static final List<Fault> FAULTS = Stream.concat(Stream.of(Fault.values()), Stream.of(Fault.GROW))
             .filter(fault -> !List.of(
-                            Fault.ORDEAL, Fault.SPARING, Fault.SHORTAGE, Fault.LAST_RESORT, Fault.STALE_NODE, Fault.KILL_EACH_IN_TURN)
+                            Fault.ORDEAL,
+                            Fault.SPARING,
+                            Fault.SHORTAGE,
+                            Fault.LAST_RESORT,
+                            Fault.STALE_NODE,
+                            Fault.KILL_EACH_IN_TURN)
                     .contains(fault))
             .toList();
 

@@ -1,8 +1,8 @@
 package hushcount.simulation;
 
-import hushcount.fixtures.Lengthy;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.fixtures.Lengthy;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;

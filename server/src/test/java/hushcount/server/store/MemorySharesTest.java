@@ -20,6 +20,6 @@ class MemorySharesTest {
         var node = new MemoryShares(mebibytes << 20);
 
         assertThat(node.roomWhenBusy() + node.machine() / 4).isLessThan(node.wholeNode());
-        assertThat(1.4 * node.plannedForListeners()).isPositive().isLessThan(node.roomWhenBusy());
+        assertThat(node.plannedForListeners() * 7 / 5).isPositive().isLessThan(node.roomWhenBusy());
     }
 }
