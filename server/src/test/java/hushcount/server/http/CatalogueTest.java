@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import hushcount.server.settings.SettingsToml;
 import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -326,6 +327,16 @@ class CatalogueTest extends WithStagedNode {
         assertThat(node.get("/v1/counts?" + HIT).status()).isEqualTo(503);
         node.post("operator", "/v1/catalogue/remove", "application/json", "{}");
         assertThat(node.get("/v1/counts?" + HIT).json().has("title")).isFalse();
+    }
+
+    @Test
+    void aCatalogueMayDescribeAFieldThatOnlyTheSettingsHaveYet() throws Exception {
+        node.post("operator", "/v1/catalogue/remove", "application/json", "{}");
+        String records = "isrc,artist,released\nGB1,Ada,2020-01-01\n";
+        assertThat(store("?field=isrc", records).refusal()).startsWith("400");
+
+        node.controller.settings = SettingsToml.parse("key = ['isrc', 'region']");
+        assertThat(store("?field=isrc", records).status()).isEqualTo(200);
     }
 
     @Test

@@ -15,6 +15,7 @@ import hushcount.server.identity.NodeDirectory;
 import hushcount.server.identity.Role;
 import hushcount.server.identity.Token;
 import hushcount.server.ingest.IngestService;
+import hushcount.server.ingest.ReceiptDesk;
 import hushcount.server.node.ProducerPort;
 import hushcount.server.peer.PeerNetwork;
 import hushcount.server.peer.Peers;
@@ -138,6 +139,14 @@ final class StagedNode implements AutoCloseable {
                 new FalliblePeers(),
                 this::judge,
                 _ -> CompletableFuture.completedFuture(new byte[0]),
+                new ReceiptDesk(
+                        Environment.SYSTEM.secureRandom(),
+                        config.genesis(),
+                        controller,
+                        peers,
+                        new ReceiptDesk.Ledgers(List::of, _ -> new CompletableFuture<>()),
+                        new ReceiptDesk.Controller(controller::freshView, _ -> new CompletableFuture<>()),
+                        registry),
                 registry);
         producers = new ProducerPort(config, address.host(), tls, ingest);
         api = new HttpApi(
