@@ -1,9 +1,9 @@
 package hushcount.cli.send;
 
 import hushcount.cli.api.Failure;
-import java.nio.file.Files;
 import hushcount.wire.Verdict;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
