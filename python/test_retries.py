@@ -110,7 +110,7 @@ class Retries(unittest.TestCase):
         self.assertEqual(self.bodies[2], self.bodies[0][:1])
 
     def test_a_receipt_is_shown_until_a_newer_one_comes(self) -> None:
-        counted = {"results": [{"status": "counted", "minute": "2026-03-05T12:00:00Z"}]}
+        counted: dict[str, object] = {"results": [{"status": "counted", "minute": "2026-03-05T12:00:00Z"}]}
         client = self.client((200, {**counted, "receipt": "first"}), (503, {}), (200, {**counted, "receipt": "second"}))
 
         client.send(EVENTS[:1])

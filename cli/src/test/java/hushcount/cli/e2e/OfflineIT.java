@@ -247,9 +247,12 @@ class OfflineIT {
                 .containsExactly(days);
     }
 
+    /** Noise alone lists a new release on one day in ten, and such a row is unconfirmed. */
     private List<Long> counts(String release) throws IOException {
         return Files.readAllLines(work.resolve("out/" + release + ".ndjson")).stream()
-                .map(line -> Json.MAPPER.readTree(line).required("count").asLong())
+                .map(Json.MAPPER::readTree)
+                .filter(row -> !row.path("unconfirmed").asBoolean(false))
+                .map(row -> row.required("count").asLong())
                 .toList();
     }
 
