@@ -110,8 +110,9 @@ class Retries(unittest.TestCase):
         self.assertEqual(self.bodies[2], self.bodies[0][:1])
 
     def test_a_receipt_is_shown_until_a_newer_one_comes(self) -> None:
-        counted: dict[str, object] = {"results": [{"status": "counted", "minute": "2026-03-05T12:00:00Z"}]}
-        client = self.client((200, {**counted, "receipt": "first"}), (503, {}), (200, {**counted, "receipt": "second"}))
+        counted = {"results": [{"status": "counted", "minute": "2026-03-05T12:00:00Z"}]}
+        first, second = ({"results": counted["results"], "receipt": receipt} for receipt in ("first", "second"))
+        client = self.client((200, first), (503, {}), (200, second))
 
         client.send(EVENTS[:1])
         time.sleep(1)

@@ -88,9 +88,9 @@ class OfflineIT {
         // A new release is a known key on the days around its date, whatever was played.
         // The stray event of the 8th moves the clock past the other's date.
         Files.writeString(
-                work.resolve("titles.csv"), "track,title,released\nb,Everywhere,2026-03-06\na,Secret,2026-03-08\n");
+                work.resolve("titles.csv"), "track,title,artist,released\nb,Everywhere,Ada|Bo,2026-03-06\na,Secret,Ada,2026-03-08\n");
 
-        Cli.Run run = replayDays("out", "--config", "rollup.toml", "--catalogue", "titles.csv");
+        Cli.Run run = replayDays("out", "--config", "rollup.toml", "--catalogue", "titles.csv", "--split", "artist=|");
 
         assertThat(run.err()).contains("2025-01-29 to 2999-06-01", "--from");
         assertWritten("out", "2026-03-05", "2026-03-06", "2026-03-07");
@@ -103,7 +103,7 @@ class OfflineIT {
         assertThat(counts("by-track/2026-03-07T2359Z")).hasSize(1);
         assertThat(work.resolve("out/by-track/2026-03-07T2359Z.ndjson"))
                 .content()
-                .contains("Everywhere");
+                .contains("Everywhere", "Ada; Bo");
         assertThat(work.resolve("out/replay.json"))
                 .content()
                 .contains("\"known_keys\":true")
