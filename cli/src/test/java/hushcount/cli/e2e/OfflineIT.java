@@ -88,7 +88,8 @@ class OfflineIT {
         // A new release is a known key on the days around its date, whatever was played.
         // The stray event of the 8th moves the clock past the other's date.
         Files.writeString(
-                work.resolve("titles.csv"), "track,title,artist,released\nb,Everywhere,Ada|Bo,2026-03-06\na,Secret,Ada,2026-03-08\n");
+                work.resolve("titles.csv"),
+                "track,title,artist,released\nb,Everywhere,Ada|Bo,2026-03-06\na,Secret,Ada,2026-03-08\n");
 
         Cli.Run run = replayDays("out", "--config", "rollup.toml", "--catalogue", "titles.csv", "--split", "artist=|");
 
