@@ -22,7 +22,9 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The second hop of producers' letters. All that a door has for one node travels in one message a round, and a node that
@@ -48,17 +50,20 @@ final class Forwarder {
 
     private static final class Line {
         final Queue<Waiting> waiting = new ArrayDeque<>();
-        int unanswered;
+        /** The letters of each message that is under way. */
+        final List<List<Waiting>> unanswered = new ArrayList<>();
     }
 
     private final Environment env;
     private final Peers peers;
     private final RpcHandler ledger;
+    private final CellContact contact;
     private final AtomicLong heldBytes = new AtomicLong();
     private final Map<String, Line> lines = new LinkedHashMap<>();
     private boolean roundIsSet;
 
-    Forwarder(Environment env, Peers peers, RpcHandler ledger) {
+    Forwarder(Environment env, Peers peers, RpcHandler ledger, Supplier<List<String>> cell) {
+        contact = new CellContact(peers, cell);
         this.env = env;
         this.peers = peers;
         this.ledger = ledger;
@@ -71,8 +76,11 @@ final class Forwarder {
                 : new Reply(letter, false, RpcException.describe(failure).getBytes(StandardCharsets.UTF_8));
     }
 
-    /** The answers of the letters' nodes. Refuses them all, before any work, if it holds too much already. */
+    /** The answers of the letters' nodes. Refuses them all, before any work, if it holds too much already or could pass none on. */
     List<CompletableFuture<byte[]>> forward(List<Letter> letters) throws IOException {
+        if (contact.isCutOff()) {
+            throw cutOff();
+        }
         if (heldBytes.get() > new HeapShares(env.maxHeapBytes()).forwardedRequests()) {
             throw new IOException(peers.self() + " has too many events to pass on");
         }
@@ -95,6 +103,10 @@ final class Forwarder {
                 ROUND_MILLIS - Math.floorMod(env.currentTimeMillis() - GATHERING_MILLIS, ROUND_MILLIS));
     }
 
+    private IOException cutOff() {
+        return new IOException(peers.self() + " is cut off from its cell");
+    }
+
     private synchronized CompletableFuture<byte[]> enqueue(Letter letter) {
         long timeoutNanos = Math.min(letter.timeoutMillis(), LONGEST_TIMEOUT_MILLIS) * 1_000_000L;
         Waiting waiting = new Waiting(letter, env.nanoTime() + timeoutNanos, new CompletableFuture<>());
@@ -104,7 +116,7 @@ final class Forwarder {
 
     /** On the alarms' own thread, since a light one would wait behind all other work on a busy core. */
     private synchronized void setRound() {
-        if (!roundIsSet && lines.values().stream().anyMatch(line -> !line.waiting.isEmpty())) {
+        if (!roundIsSet && (!lines.isEmpty() || contact.isCutOff())) {
             roundIsSet = true;
             env.schedule(untilRound(), this::runRound);
         }
@@ -115,11 +127,25 @@ final class Forwarder {
         long now = env.nanoTime();
         synchronized (this) {
             roundIsSet = false;
+            if (contact.isCutOff()) {
+                lines.values().forEach(line -> giveUp(line, work));
+            }
             lines.forEach((node, line) -> plan(node, line, now, work));
-            lines.values().removeIf(line -> line.waiting.isEmpty() && line.unanswered == 0);
+            lines.values().removeIf(line -> line.waiting.isEmpty() && line.unanswered.isEmpty());
+            if (!lines.isEmpty() || contact.isCutOff()) {
+                work.addFirst(contact::awaitedAnotherRound);
+            }
         }
         work.forEach(Runnable::run);
         setRound();
+    }
+
+    /** So that the producers try again, are refused, and take another door. */
+    private void giveUp(Line line, List<Runnable> work) {
+        Stream.concat(line.waiting.stream(), line.unanswered.stream().flatMap(List::stream))
+                .filter(letter -> !letter.answer().isDone())
+                .forEach(letter -> work.add(() -> letter.answer().completeExceptionally(cutOff())));
+        line.waiting.clear();
     }
 
     private void plan(String node, Line line, long now, List<Runnable> work) {
@@ -130,7 +156,7 @@ final class Forwarder {
             if (next.deadlineNanos() - now <= 0) {
                 queue.remove();
                 work.add(() -> next.answer().completeExceptionally(new IOException(node + " does not keep up")));
-            } else if (line.unanswered < MOST_UNANSWERED
+            } else if (line.unanswered.size() < MOST_UNANSWERED
                     && bytes < FULL_MESSAGE_BYTES
                     && due.size() < Envelope.MAX_LETTERS) {
                 queue.remove();
@@ -139,7 +165,7 @@ final class Forwarder {
             }
         }
         if (!due.isEmpty()) {
-            line.unanswered++;
+            line.unanswered.add(due);
             work.add(() -> send(node, line, due, now));
         }
     }
@@ -155,9 +181,11 @@ final class Forwarder {
                         .forEach(reply -> settle(due.get(reply.letter()).answer(), reply)))
                 .whenComplete((_, failure) -> {
                     synchronized (this) {
-                        line.unanswered--;
+                        line.unanswered.remove(due);
                     }
-                    if (failure != null) {
+                    if (failure == null) {
+                        contact.heard();
+                    } else {
                         due.forEach(next -> next.answer().completeExceptionally(failure));
                     }
                 });

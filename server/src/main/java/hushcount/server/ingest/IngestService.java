@@ -19,6 +19,7 @@ import hushcount.server.identity.Role;
 import hushcount.server.identity.Token;
 import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
+import hushcount.server.view.Cells;
 import hushcount.server.view.ClusterView;
 import hushcount.server.view.Progress;
 import hushcount.server.view.RealTime;
@@ -107,7 +108,7 @@ public final class IngestService implements AutoCloseable {
         this.ledger = ledger;
         this.watermarks = watermarks;
         this.receipts = receipts;
-        door = new CellDoor(env, peers, ledger);
+        door = new CellDoor(env, peers, ledger, this::ownCell);
         // The node that took them over HTTP counts these verdicts.
         peers.register(PeerMethod.ENVELOPE, envelope -> door.handle("", envelope, _ -> {}));
         totals = new VerdictTotals(
@@ -159,6 +160,16 @@ public final class IngestService implements AutoCloseable {
         }
         return tokens.find(view.topology().tokens(), greeting.token())
                 .filter(token -> token.role() == Role.INGEST && TokenExpiry.works(token, views.realTime(env)));
+    }
+
+    private List<String> ownCell() {
+        View view = views.current();
+        if (view == null) {
+            return List.of();
+        }
+        Cells cells = Cells.of(view.topology().roster());
+        int cell = cells.cellOf(peers.self());
+        return cell == Cells.NONE ? List.of() : cells.members(cell);
     }
 
     private void requireTrace() {

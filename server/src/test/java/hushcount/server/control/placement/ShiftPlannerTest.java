@@ -117,6 +117,25 @@ class ShiftPlannerTest {
     }
 
     @Test
+    void theMachineThatReplacesASlowNodeGetsAWholeShare() {
+        UnevenMachines machines = even(4, USUAL);
+        machines.speeds.put("n1", 0.4);
+        machines.run(900);
+        PaperCluster cluster = machines.cluster;
+        assertThat(leaders(cluster)).doesNotContain("n1");
+
+        cluster.loads.clear();
+        cluster.order(new AdminRequest.Drain("n1"));
+        cluster.order(new AdminRequest.AddNode(PaperCluster.node(4, 0)));
+        cluster.settle();
+
+        assertThat(leaders(cluster).stream().collect(groupingBy(node -> node, counting())))
+                .containsOnlyKeys("n2", "n3", "n4", "n5")
+                .allSatisfy((_, leads) ->
+                        assertThat(leads).isEqualTo(leaders(cluster).size() / 4));
+    }
+
+    @Test
     void aNodeThatBecomesFastAgainGetsWorkBack() {
         UnevenMachines machines = even(9, USUAL);
         double wholeRate = machines.rate();
@@ -298,7 +317,8 @@ class ShiftPlannerTest {
     void aNodeThatHadToGiveUpACopyGetsNoSecondLead() {
         PaperCluster cluster = new PaperCluster(3, 3);
         Shift shed = Shift.none("n2", Duty.LEDGER_COPY).giving(1, 0);
-        cluster.commit(cluster.state.with(cluster.state.policy().withShifts(List.of(shed))));
+        Shift taken = Shift.none("n3", Duty.LEDGER_COPY).taking(1, 0);
+        cluster.commit(cluster.state.with(cluster.state.policy().withShifts(List.of(shed, taken))));
         Map.of("n1", 99, "n2", 40, "n3", 50).forEach((node, busy) -> cluster.loads.put(node, new Load(busy, Map.of())));
         for (int second = 0; second < 125; second++) {
             cluster.plan();
