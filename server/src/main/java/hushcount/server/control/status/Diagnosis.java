@@ -143,6 +143,11 @@ public record Diagnosis(ControllerState state, NodeReports nodeReports) {
         }
         List<String> disputed = counters(shard -> disputed(shard, minute));
         if (!disputed.isEmpty()) {
+            if (replacedSeed.isPresent()
+                    && counters(shard -> disputed(shard, minute) && !lagsBySeed(shard, minute, replacedSeed.getAsLong()))
+                            .isEmpty()) {
+                return withheldForNewSalt();
+            }
             return withheld(
                     "The copies of these counter shards disagree: their counts or their secrets differ.",
                     disputed,
@@ -161,16 +166,27 @@ public record Diagnosis(ControllerState state, NodeReports nodeReports) {
         return withheldAlthoughCounted(minute, replacedSeed);
     }
 
+    private boolean lagsBySeed(int shard, int minute, long replacedSeed) {
+        return Agreement.copiesDifferOnlyBySeed(
+                Agreement.claims(nodeReports.counterCopies(state.topology(), shard), minute),
+                state.progress().salting().seedOf(minute),
+                replacedSeed);
+    }
+
+    private Withheld withheldForNewSalt() {
+        return withheld(
+                "The minute's noise has a new salt, and the counters are closing the minute again with it.",
+                List.of(),
+                "They do that by themselves. If this lasts, see the problems listed.");
+    }
+
     private Withheld withheldAlthoughCounted(int minute, OptionalLong replacedSeed) {
         List<Agreement.Claim> claims = Agreement.ofAllShards(state, nodeReports, minute);
         Agreement.Comparison comparison = Agreement.compare(state, nodeReports, claims, minute);
         if (comparison == Agreement.Comparison.ROWS_DIFFER
                 && replacedSeed.isPresent()
                 && Agreement.differOnlyBySeed(state, nodeReports, claims, minute, replacedSeed.getAsLong())) {
-            return withheld(
-                    "The minute's noise has a new salt, and the counters are closing the minute again with it.",
-                    List.of(),
-                    "They do that by themselves. If this lasts, see the problems listed.");
+            return withheldForNewSalt();
         }
         return switch (comparison) {
             case MIXED_HISTORIES ->
