@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -79,6 +80,10 @@ final class CellDoor {
         Duration patience = envelope.ticket() == 0 ? forwarder.untilRound().plus(FOR_VERDICTS) : FOR_VERDICTS;
         return news.thenCompose(_ -> env.within(patience, delivery.whole.copy(), null))
                 .thenApply(_ -> {
+                    // Failed replies would have the sender blame the letters' nodes, and try this door again.
+                    if (forwarder.isCutOff()) {
+                        throw new CompletionException(forwarder.cutOff());
+                    }
                     List<Reply> replies = delivery.takeReplies();
                     told.accept(replies.stream()
                             .filter(Reply::answered)

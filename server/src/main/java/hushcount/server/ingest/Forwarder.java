@@ -103,7 +103,11 @@ final class Forwarder {
                 ROUND_MILLIS - Math.floorMod(env.currentTimeMillis() - GATHERING_MILLIS, ROUND_MILLIS));
     }
 
-    private IOException cutOff() {
+    boolean isCutOff() {
+        return contact.isCutOff();
+    }
+
+    IOException cutOff() {
         return new IOException(peers.self() + " is cut off from its cell");
     }
 
@@ -140,7 +144,7 @@ final class Forwarder {
         setRound();
     }
 
-    /** So that the producers try again, are refused, and take another door. */
+    /** That ends the producers' wait for their replies, and they take another door. */
     private void giveUp(Line line, List<Runnable> work) {
         Stream.concat(line.waiting.stream(), line.unanswered.stream().flatMap(List::stream))
                 .filter(letter -> !letter.answer().isDone())
