@@ -39,8 +39,9 @@ final class CellContact {
     /** For each round in which an answer is awaited, or the door is cut off. */
     void awaitedAnotherRound() {
         if (silentRounds.incrementAndGet() % ROUNDS_FOR_PINGS == ROUNDS_UNTIL_PINGS) {
-            List<String> others =
-                    cell.get().stream().filter(node -> !node.equals(peers.self())).toList();
+            List<String> others = cell.get().stream()
+                    .filter(node -> !node.equals(peers.self()))
+                    .toList();
             // One silent node may be down.
             if (others.size() < 2) {
                 heard();

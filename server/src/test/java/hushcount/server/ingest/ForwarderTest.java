@@ -1,12 +1,12 @@
 package hushcount.server.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import hushcount.env.Environment;
+import hushcount.rpc.RpcHandler;
 import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
-import hushcount.rpc.RpcHandler;
-import static org.assertj.core.api.Assertions.assertThatIOException;
 import hushcount.server.store.MemoryNetwork;
 import hushcount.wire.Envelope;
 import hushcount.wire.Payload;
@@ -107,7 +107,9 @@ class ForwarderTest {
     }
 
     private CompletableFuture<byte[]> post() throws IOException {
-        return forwarder.forward(List.of(new Envelope.Letter("leader", 10_000, Payload.of(new byte[1])))).getFirst();
+        return forwarder
+                .forward(List.of(new Envelope.Letter("leader", 10_000, Payload.of(new byte[1]))))
+                .getFirst();
     }
 
     private void runUntil(long millis) {

@@ -6,6 +6,7 @@ import hushcount.server.control.placement.Mover.Throttle;
 import hushcount.server.control.reports.NodeReports;
 import hushcount.server.control.state.ControllerState;
 import hushcount.server.control.state.Duty;
+import hushcount.server.control.state.Shift;
 import hushcount.server.identity.NodeAddress;
 import hushcount.server.view.Cells;
 import hushcount.server.view.Roster;
@@ -14,7 +15,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
-import hushcount.server.control.state.Shift;
 
 /** Which nodes may be given copies, and which should lose theirs. */
 public final class NodePool {

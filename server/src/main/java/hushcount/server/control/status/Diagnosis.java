@@ -144,7 +144,8 @@ public record Diagnosis(ControllerState state, NodeReports nodeReports) {
         List<String> disputed = counters(shard -> disputed(shard, minute));
         if (!disputed.isEmpty()) {
             if (replacedSeed.isPresent()
-                    && counters(shard -> disputed(shard, minute) && !lagsBySeed(shard, minute, replacedSeed.getAsLong()))
+                    && counters(shard ->
+                                    disputed(shard, minute) && !lagsBySeed(shard, minute, replacedSeed.getAsLong()))
                             .isEmpty()) {
                 return withheldForNewSalt();
             }
