@@ -35,6 +35,10 @@ final class ReleaseDates {
     private static final Pattern THREE_NUMBERS =
             Pattern.compile("\\s*(\\d{1,4})[-./](\\d\\d?)[-./](\\d{1,4})(?![\\d./-])");
 
+    /** Digits alone are rather an id. */
+    private static final Pattern MONTH_OR_WORDS =
+            Pattern.compile("\\d{4}-\\d\\d|(\\d\\d?[- ]\\p{L}{3,9}|\\p{L}{3,9} \\d\\d?,?)[- ]\\d{4}");
+
     private static final String LAST_DAY = "9999-12-31";
     private static final String LAST_MINUTE = LAST_DAY + "T23:59Z";
     /** Go and .NET write this day for a date that was never set. */
@@ -139,7 +143,7 @@ final class ReleaseDates {
     boolean looksLikeComing(String text) {
         Matcher parts = THREE_NUMBERS.matcher(text);
         if (!parts.lookingAt()) {
-            return false;
+            return MONTH_OR_WORDS.matcher(text).matches() && isReadAsComing(text);
         }
         if (parts.group(1).length() == 4) {
             return isComing(parts.group(1), parts.group(2), parts.group(3));
@@ -147,6 +151,14 @@ final class ReleaseDates {
         // With dots, three short numbers are rather a version.
         String year = (parts.group(3).length() == 2 && text.contains("/") ? "20" : "") + parts.group(3);
         return isComing(year, parts.group(1), parts.group(2)) || isComing(year, parts.group(2), parts.group(1));
+    }
+
+    private boolean isReadAsComing(String text) {
+        try {
+            return parse(text).filter(this::mayBeToCome).isPresent();
+        } catch (BadInputException e) {
+            return false;
+        }
     }
 
     private boolean isComing(String year, String month, String day) {

@@ -68,6 +68,7 @@ class CatalogueTest extends WithStagedNode {
             hit,Ada,,Hits,,Harbour,2020    | b-side,Bo,,Hits,,Harbour,2021     | album=Hits | artist=Ada, artist=Bo
             hit,,,Hits,,Harbour,           | b-side,,,Hits,,Attic,             | album=Hits | label=Harbour, label=Attic
             hit,Ada,,Hits,g1,Harbour,2020  | b-side,Ada,,Hits,g2,Harbour,2020  | album=Hits | album_id=g1, album_id=g2
+            hit,Ada,x,Hits,,Harbour,2020   | b-side,Ada,y,Hits,,Attic,2021     | album=Hits | artist_id=x, artist_id=y
             hit,Ada,x,One,,Harbour,2020    | b-side,Ada,y,Two,,Harbour,2020    | artist=Ada | artist_id=x, artist_id=y
             """)
     void namesakesAreNotAddedUp(String one, String other, String name, String choices) throws Exception {

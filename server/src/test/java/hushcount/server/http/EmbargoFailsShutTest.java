@@ -140,7 +140,7 @@ class EmbargoFailsShutTest extends WithStagedNode {
                 "2026/4/1",
                 "1.4.2026",
                 "04/01/2026",
-                "4/1/26",
+                "4/1/26", "2026-04", "01-Apr-2026",
                 "9999-12-31"
             })
     void aComingDateUnderAnyNameIsRefusedWhereThereIsNoReleased(String date) throws Exception {
@@ -167,6 +167,16 @@ class EmbargoFailsShutTest extends WithStagedNode {
     void aForgottenDateInAFirstCatalogueShowsNothing() throws Exception {
         node.post("operator", "/v1/catalogue/remove", "application/json", "");
         send("", "track,title,released|old,Old,1999|new,Secret,");
+
+        assertThat(shown()).as("what analysts see").doesNotContain("Secret");
+    }
+
+    @ParameterizedTest
+    @KnownBug(ids = "S3528", shownBy = "what analysts see")
+    @ValueSource(strings = {"rel_date|new,Secret,20260401", "rel_date|new,Secret,2026-03-06T23:59Z", "released,rel_date|new,Secret,,2026-04-01"})
+    void norIsOneThatCouldBeAnotherKindOfValue(String file) throws Exception {
+        node.post("operator", "/v1/catalogue/remove", "application/json", "");
+        send("", "track,title," + file);
 
         assertThat(shown()).as("what analysts see").doesNotContain("Secret");
     }

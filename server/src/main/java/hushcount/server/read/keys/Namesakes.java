@@ -44,7 +44,7 @@ final class Namesakes {
         List<Row> firsts = firstOfEach(column, rows);
         if (firsts.size() > 1) {
             String ids = column + "_id";
-            String by = Stream.of(ids, "artist", "label")
+            String by = Stream.of(ids, "artist", "artist_id", "label")
                     .filter(other -> firsts.stream()
                                     .map(row -> row.get(other))
                                     .distinct()
@@ -95,7 +95,7 @@ final class Namesakes {
     /** What two rows of one artist or album may share. A compilation without an id has only its label and its date. */
     private static Stream<List<String>> tiesOf(String column, Row row) {
         String id = row.get(column + "_id");
-        String artist = row.get("artist");
+        String artist = row.get("artist_id");
         String label = row.get("label");
         String date = row.get(Catalogue.RELEASED);
         Stream.Builder<List<String>> ties = Stream.<List<String>>builder().add(List.of("item", row.item()));
