@@ -35,9 +35,9 @@ final class ReleaseDates {
     private static final Pattern THREE_NUMBERS =
             Pattern.compile("\\s*(\\d{1,4})[-./](\\d\\d?)[-./](\\d{1,4})(?![\\d./-])");
 
-    /** Digits alone are rather an id. */
-    private static final Pattern MONTH_OR_WORDS =
-            Pattern.compile("\\d{4}-\\d\\d|(\\d\\d?[- ]\\p{L}{3,9}|\\p{L}{3,9} \\d\\d?,?)[- ]\\d{4}");
+    private static final Pattern MONTH_ALONE = Pattern.compile("\\d{4}-(0\\d|1[0-2])");
+    private static final Pattern WORDED = Pattern.compile(
+            "(?i)(?:\\d\\d?[- ])?(?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]{0,6}(?: \\d\\d?,?)?[- ](\\d{4})");
 
     private static final String LAST_DAY = "9999-12-31";
     private static final String LAST_MINUTE = LAST_DAY + "T23:59Z";
@@ -143,7 +143,10 @@ final class ReleaseDates {
     boolean looksLikeComing(String text) {
         Matcher parts = THREE_NUMBERS.matcher(text);
         if (!parts.lookingAt()) {
-            return MONTH_OR_WORDS.matcher(text).matches() && isReadAsComing(text);
+            Matcher worded = WORDED.matcher(text);
+            return worded.matches()
+                    ? Integer.parseInt(worded.group(1)) >= today.getYear()
+                    : MONTH_ALONE.matcher(text).matches() && mayBeToCome(text);
         }
         if (parts.group(1).length() == 4) {
             return isComing(parts.group(1), parts.group(2), parts.group(3));
@@ -151,14 +154,6 @@ final class ReleaseDates {
         // With dots, three short numbers are rather a version.
         String year = (parts.group(3).length() == 2 && text.contains("/") ? "20" : "") + parts.group(3);
         return isComing(year, parts.group(1), parts.group(2)) || isComing(year, parts.group(2), parts.group(1));
-    }
-
-    private boolean isReadAsComing(String text) {
-        try {
-            return parse(text).filter(this::mayBeToCome).isPresent();
-        } catch (BadInputException e) {
-            return false;
-        }
     }
 
     private boolean isComing(String year, String month, String day) {
