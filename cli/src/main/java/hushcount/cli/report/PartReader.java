@@ -208,7 +208,12 @@ final class PartReader {
     }
 
     private List<String> catalogueColumns() {
-        return api.read("/v1/catalogue").json().path("columns").valueStream().map(JsonNode::asString).toList();
+        return api.read("/v1/catalogue")
+                .json()
+                .path("columns")
+                .valueStream()
+                .map(JsonNode::asString)
+                .toList();
     }
 
     private List<Line> linesBy(String name, Api.Response rows) {
@@ -239,7 +244,8 @@ final class PartReader {
         return lines(part, rows, nameOf, row -> row.has("title") ? nameOf.apply(row) : "");
     }
 
-    private List<Line> lines(String part, Api.Response rows, Function<JsonNode, String> nameOf, Function<JsonNode, String> idOf) {
+    private List<Line> lines(
+            String part, Api.Response rows, Function<JsonNode, String> nameOf, Function<JsonNode, String> idOf) {
         if (!isAnswered(part, rows)) {
             return List.of();
         }

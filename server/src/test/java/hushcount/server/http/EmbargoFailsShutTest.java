@@ -140,7 +140,9 @@ class EmbargoFailsShutTest extends WithStagedNode {
                 "2026/4/1",
                 "1.4.2026",
                 "04/01/2026",
-                "4/1/26", "2026-04", "01-Apr-2026",
+                "4/1/26",
+                "2026-04",
+                "01-Apr-2026",
                 "9999-12-31"
             })
     void aComingDateUnderAnyNameIsRefusedWhereThereIsNoReleased(String date) throws Exception {
@@ -173,7 +175,12 @@ class EmbargoFailsShutTest extends WithStagedNode {
 
     @ParameterizedTest
     @KnownBug(ids = "S3528", shownBy = "what analysts see")
-    @ValueSource(strings = {"rel_date|new,Secret,20260401", "rel_date|new,Secret,2026-03-06T23:59Z", "released,rel_date|new,Secret,,2026-04-01"})
+    @ValueSource(
+            strings = {
+                "rel_date|new,Secret,20260401",
+                "rel_date|new,Secret,2026-03-06T23:59Z",
+                "released,rel_date|new,Secret,,2026-04-01"
+            })
     void norIsOneThatCouldBeAnotherKindOfValue(String file) throws Exception {
         node.post("operator", "/v1/catalogue/remove", "application/json", "");
         send("", "track,title," + file);
