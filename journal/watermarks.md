@@ -41,7 +41,7 @@ The watermark is an age, so producers' clocks do not matter, and a test clock th
 | **A name if there is one, else the process, which a newcomer with its token replaces** | It needs no setting, and keeps count of a token's producers. |
 
 A newcomer waits in the leader's memory until each of its token's producers has been heard again or has been silent for 30 s. So a new leader needs to know nothing of who came when.
-An unrelated newcomer with the same token can take a dead producer's place, and the rest of that outage is then unmarked.
+A producer that started in the five minutes before an older one stopped replaces it too ([A3521](bugs/A3521.md)). An unrelated newcomer with the same token can take a dead producer's place, and the rest of that outage is then unmarked.
 
 A producer that dies and is never replaced marks every later day, until an operator removes the incident. To forget it after a day would leave a weekend's outage unmarked. The same holds if the cluster does not hear a producer's last watermark.
 

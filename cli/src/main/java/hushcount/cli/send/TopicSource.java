@@ -72,7 +72,9 @@ final class TopicSource implements Source {
             // The first contact, which names a missing topic or login better than the admin would.
             kafka.partitions(consumer, options.topic());
             TopicIdentity topic = TopicIdentity.of(admin, options.topic());
-            refuseCompaction(admin);
+            if (!options.uniqueKeys) {
+ refuseCompaction(admin, options.topic());
+ }
             try (ClusterBookmark bookmark = new ClusterBookmark(api, group.name(), topic, ClusterBookmark.runAt(api));
                     Consumer<byte[], byte[]> prober = topic.isKnown() ? null : kafka.consumer(null)) {
                 Landmarks landmarks =
@@ -95,9 +97,9 @@ final class TopicSource implements Source {
     }
 
     /** The holes that compaction leaves cannot be told from those of transactions, so no gap would show. */
-    private void refuseCompaction(Admin admin) {
+    static void refuseCompaction(Admin admin, String topic) {
         try {
-            if (!options.uniqueKeys && Kafka.isCompacted(admin, options.topic())) {
+            if (Kafka.isCompacted(admin, topic)) {
                 throw new Failure(
                         "the topic's cleanup.policy has 'compact', so Kafka may delete records before they are"
                                 + " read, and leave no trace. Set it to 'delete', or give --unique-keys if no two events share a key.");

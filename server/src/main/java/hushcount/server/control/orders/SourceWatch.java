@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
  *   <li>A source is known from its first watermark, and passes time as its {@link SourceProducers} say.
  *   <li>One with a name rests once its producers have ended on purpose. What it has missed is marked when it returns.
  *   <li>One without a name is forgotten when its producer ends on purpose. If that falls silent, the next to start with its token
- *       takes its place.
+ *       takes its place, or one that started just before it stopped.
  *   <li>An operator who removes an incident ends the sources that would add it again; see {@link Incidents#removeWithSources}.
  * </ul>
  */
@@ -47,11 +47,19 @@ public final class SourceWatch {
     /** The leader itself was away, so it cannot tell who has been silent. */
     private static final long LONGEST_PAUSE_MILLIS = Duration.ofSeconds(10).toMillis();
 
+    /** A deploy may start a producer this long before it kills the old one. Two that start within this time are meant to run together. */
+    private static final long OVERLAP_MILLIS = Duration.ofMinutes(5).toMillis();
+
+    private static final long UNKNOWN = Long.MIN_VALUE / 2;
+
     /** A source with its newest watermarks. */
     private static final class Watched {
         final SourceProducers producers = new SourceProducers();
         Source source;
         long heardSteadyMillis;
+        boolean hasEnded;
+        /** When it was placed without replacing another. Only the leader that did so knows. */
+        long addedMillis = UNKNOWN;
 
         Watched(Source source, long heardSteadyMillis) {
             this.source = source;
@@ -65,6 +73,9 @@ public final class SourceWatch {
     private final Outages outages;
     private final Map<String, Watched> known = new LinkedHashMap<>();
     private final Map<String, Newcomer> newcomers = new LinkedHashMap<>();
+    /** The producers that were added of late, and have replaced none. */
+    private final List<Watched> added = new ArrayList<>();
+
     /** A watermark that was held up on its way must not bring its producer back. */
     private final SequencedSet<Long> endedProducers = new LinkedHashSet<>();
 
@@ -87,6 +98,8 @@ public final class SourceWatch {
         Look look = new Look(state, nowMillis, steadyMillis);
         heard.forEach(look::hear);
         look.placeNewcomers();
+        look.dropSucceeded();
+        added.removeIf(one -> nowMillis - one.addedMillis > 2 * OVERLAP_MILLIS);
         known.values().stream().filter(look::isSilent).forEach(watched -> look.markWhatIsLate(watched.source));
         makeRoom();
         List<Source> sources = known.values().stream().map(one -> one.source).toList();
@@ -185,9 +198,36 @@ public final class SourceWatch {
             if (watched.source.hasName()) {
                 watched.source = watched.source.resting(watched.producers.areAllGone());
             } else {
-                known.remove(watched.source.spelt());
-                newcomers.remove(watched.source.spelt());
+                // A newcomer stays one, since it may have finished a dead producer's work.
+                watched.hasEnded = true;
+                if (known.remove(watched.source.spelt()) != null) {
+                    var _ = takeEarlySuccessorOf(watched);
+                }
             }
+        }
+
+        /** Forgets the silent producers whose successors started just before they stopped. */
+        void dropSucceeded() {
+            known.values().stream()
+                    .filter(watched -> isSilent(watched) && !watched.source.hasName())
+                    .toList()
+                    .forEach(silent -> {
+                        if (takeEarlySuccessorOf(silent)) {
+                            known.remove(silent.source.spelt());
+                        }
+                    });
+        }
+
+        private boolean takeEarlySuccessorOf(Watched old) {
+            Optional<Watched> successor = added.stream()
+                    .filter(one -> one.source.token().equals(old.source.token())
+                            && !one.hasEnded
+                            && !isSilent(one)
+                            && one.addedMillis - old.addedMillis >= OVERLAP_MILLIS
+                            && Math.abs(old.source.passedMillis() - one.addedMillis) <= OVERLAP_MILLIS)
+                    .findFirst();
+            successor.ifPresent(added::remove);
+            return successor.isPresent();
         }
 
         /** A newcomer waits until all of its token's producers have been heard since it came, or one of them is silent. */
@@ -213,9 +253,14 @@ public final class SourceWatch {
                 Source replaced = others.removeFirst().source;
                 markGap(replaced, true, newcomer.cameMillis);
                 known.remove(replaced.spelt());
+            } else if (!newcomer.watched.hasEnded) {
+                newcomer.watched.addedMillis = newcomer.cameMillis;
+                added.add(newcomer.watched);
             }
-            LOG.info("Expecting watermarks from {}", newcomer.watched.source.spelt());
-            known.put(newcomer.watched.source.spelt(), newcomer.watched);
+            if (!newcomer.watched.hasEnded) {
+                LOG.info("Expecting watermarks from {}", newcomer.watched.source.spelt());
+                known.put(newcomer.watched.source.spelt(), newcomer.watched);
+            }
             return true;
         }
 

@@ -175,6 +175,56 @@ class SourceWatchTest {
     }
 
     @Test
+    void aShortRunThatFinishesADeadProducersWorkEndsItsSource() {
+        Producer first = client("jobs");
+        runTo(18);
+        first.die();
+        Producer again = client("jobs");
+        runTo(18.004);
+        again.end();
+
+        runTo(25);
+
+        assertThat(incidents()).isEmpty();
+        assertThat(cluster.state.sources()).isEmpty();
+    }
+
+    @Test
+    void aDeployMayStartTheNewProducerBeforeItKillsTheOld() {
+        Producer old = client("apps");
+        runTo(18);
+        client("apps");
+        runTo(18.03);
+        old.die();
+
+        runTo(25);
+
+        assertThat(incidents()).isEmpty();
+    }
+
+    @Test
+    void butOneReplacesNoTwoAndNoneThatItStartedWith() {
+        Producer stopped = client("apps");
+        Producer crashed = client("apps");
+        runTo(18);
+        client("apps");
+        runTo(18.01);
+        stopped.end();
+        crashed.die();
+        runTo(25);
+        assertThat(incidents()).containsExactly(incident(18, 24));
+
+        startAtNoon();
+        Producer first = client("apps");
+        runTo(12.005);
+        client("apps");
+        runTo(12.01);
+        first.die();
+        runTo(25);
+        assertThat(incidents()).containsExactly(incident(12, 24));
+    }
+
+    @Test
     void anotherTokensProducerReplacesNone() {
         Producer first = client("apps");
         runTo(18);
