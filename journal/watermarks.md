@@ -12,7 +12,7 @@ When a later moment turns late, it adds an incident from there on. [Step 13 of t
 | Another Java client, or `send` of a pipe, from its fifth second on | The process | The same, until a new process with its token takes its place | Forgotten |
 | `send` of files, `oneOff`, HTTP, Python, older clients | None | Nothing | Nothing |
 
-A JVM that exits in an orderly way has ended on purpose. A connector that fails after it has worked has died. A source with several producers has come as far as the slowest, and stands still while a partition has no reader.
+A JVM that exits in an orderly way has ended on purpose. A connector that fails after it has worked has died, and so has `send` if it fails before its pipe ends. A source with several producers has come as far as the slowest, and stands still while a partition has no reader.
 
 ## What a watermark may rest on
 
@@ -41,7 +41,7 @@ The watermark is an age, so producers' clocks do not matter, and a test clock th
 | **A name if there is one, else the process, which a newcomer with its token replaces** | It needs no setting, and keeps count of a token's producers. |
 
 A newcomer waits in the leader's memory until each of its token's producers has been heard again or has been silent for 30 s. So a new leader needs to know nothing of who came when.
-A producer that started in the five minutes before an older one stopped replaces it too ([A3521](bugs/A3521.md)). An unrelated newcomer with the same token can take a dead producer's place, and the rest of that outage is then unmarked.
+A producer that started in the five minutes before an older one stopped replaces it too ([A3521](bugs/A3521.md)). A proper end leaves a vacancy for five minutes, which a newcomer fills first ([A3524](bugs/A3524.md)). Any other unrelated newcomer with the same token can take a dead producer's place, and the rest of that outage is then unmarked.
 
 A producer that dies and is never replaced marks every later day, until an operator removes the incident. To forget it after a day would leave a weekend's outage unmarked. The same holds if the cluster does not hear a producer's last watermark.
 

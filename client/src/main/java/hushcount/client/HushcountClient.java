@@ -105,6 +105,11 @@ public final class HushcountClient implements AutoCloseable {
         engine.flush();
     }
 
+    /** Says that the program is failing, so that the cluster misses it after {@link #close} as if it had died. */
+    public void noteFailure() {
+        Optional.ofNullable(watermarks).ifPresent(WatermarkTimer::noteFailure);
+    }
+
     /** Stops without waiting. Events without a verdict get {@code retry}. */
     public void abort() {
         engine.close();

@@ -24,6 +24,7 @@ final class WatermarkTimer {
     private final CountDownLatch ending = new CountDownLatch(1);
     private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
     private final Thread atExit = new Thread(this::endAndWait, "hushcount-last-watermark");
+    private volatile boolean hasFailed;
     private boolean wasHeard;
 
     /** @param cluster its futures must end, and a failure must make it try another node next */
@@ -44,6 +45,10 @@ final class WatermarkTimer {
     CompletableFuture<?> end() {
         ending.countDown();
         return ended;
+    }
+
+    void noteFailure() {
+        hasFailed = true;
     }
 
     void endAndWait() {
@@ -69,7 +74,7 @@ final class WatermarkTimer {
 
     private void sendLast() throws InterruptedException {
         var unused = ended.completeOnTimeout(false, FOR_THE_LAST.toMillis(), TimeUnit.MILLISECONDS);
-        if (!backlog.isStranded() && !send(true) && wasHeard) {
+        if (!hasFailed && !backlog.isStranded() && !send(true) && wasHeard) {
             LOG.log(
                     System.Logger.Level.WARNING,
                     "The cluster did not hear that this producer has ended. Unless another takes its place, figures will be marked"

@@ -12,6 +12,8 @@ import org.junit.jupiter.api.Test;
 class WatermarkTimerTest {
     private final List<Watermark> sent = new CopyOnWriteArrayList<>();
 
+    private boolean programFails;
+
     private void runAndEnd(String source, boolean isStranded, int failures) {
         Backlog backlog = new Backlog() {
             @Override
@@ -30,6 +32,9 @@ class WatermarkTimerTest {
                     ? CompletableFuture.failedFuture(new IOException("no leader"))
                     : CompletableFuture.completedFuture(new byte[0]);
         });
+        if (programFails) {
+            timer.noteFailure();
+        }
         var unused = timer.end();
         timer.start();
         timer.endAndWait();
@@ -59,8 +64,10 @@ class WatermarkTimerTest {
     @Test
     void oneThatHasFailedDoesNotSayThatItEnds() {
         runAndEnd("plays", true, 0);
+        programFails = true;
+        runAndEnd("plays", false, 0);
 
-        assertThat(flags()).containsExactly("first");
+        assertThat(flags()).containsExactly("first", "first");
     }
 
     @Test

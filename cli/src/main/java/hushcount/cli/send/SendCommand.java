@@ -105,7 +105,17 @@ public final class SendCommand implements Callable<Integer> {
                         .connect();
                 Refusals refusals = refused.open(sources)) {
             RowRules rules = rules(client, true);
-            return send(destination -> sources.forEach(source -> source.sendTo(destination, rules)), client, refusals);
+            return send(destination -> sendAll(sources, destination, rules, client), client, refusals);
+        }
+    }
+
+    /** A pipe that is left before its end may have had more to come. */
+    private static void sendAll(List<FileSource> sources, Destination destination, RowRules rules, HushcountClient client) {
+        try {
+            sources.forEach(source -> source.sendTo(destination, rules));
+        } catch (RuntimeException e) {
+            client.noteFailure();
+            throw e;
         }
     }
 

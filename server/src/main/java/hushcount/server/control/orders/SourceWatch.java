@@ -70,7 +70,11 @@ public final class SourceWatch {
     /** A producer without a name, while it may yet turn out to replace a silent one. */
     private record Newcomer(Watched watched, long cameMillis, long cameSteadyMillis) {}
 
+    /** The place of a producer that has ended on purpose. Its restart must not pass for a dead one's. */
+    private record Vacancy(String token, long millis) {}
+
     private final Outages outages;
+    private final List<Vacancy> vacancies = new ArrayList<>();
     private final Map<String, Watched> known = new LinkedHashMap<>();
     private final Map<String, Newcomer> newcomers = new LinkedHashMap<>();
     /** The producers that were added of late, and have replaced none. */
@@ -99,6 +103,7 @@ public final class SourceWatch {
         heard.forEach(look::hear);
         look.placeNewcomers();
         look.dropSucceeded();
+        vacancies.removeIf(one -> nowMillis - one.millis > OVERLAP_MILLIS);
         added.removeIf(one -> nowMillis - one.addedMillis > 2 * OVERLAP_MILLIS);
         known.values().stream().filter(look::isSilent).forEach(watched -> look.markWhatIsLate(watched.source));
         makeRoom();
@@ -200,8 +205,8 @@ public final class SourceWatch {
             } else {
                 // A newcomer stays one, since it may have finished a dead producer's work.
                 watched.hasEnded = true;
-                if (known.remove(watched.source.spelt()) != null) {
-                    var _ = takeEarlySuccessorOf(watched);
+                if (known.remove(watched.source.spelt()) != null && !takeEarlySuccessorOf(watched)) {
+                    vacancies.add(new Vacancy(watched.source.token(), nowMillis));
                 }
             }
         }
@@ -246,8 +251,15 @@ public final class SourceWatch {
         }
 
         private boolean place(Newcomer newcomer, List<Watched> others) {
-            if (!others.isEmpty() && others.getFirst().heardSteadyMillis <= newcomer.cameSteadyMillis) {
-                if (!isSilent(others.getFirst())) {
+            Optional<Vacancy> vacancy = vacancies.stream()
+                    .filter(one -> one.token.equals(newcomer.watched.source.token()))
+                    .findFirst();
+            if (vacancy.isPresent()) {
+                vacancies.remove(vacancy.get());
+            } else if (!others.isEmpty() && others.getFirst().heardSteadyMillis <= newcomer.cameSteadyMillis) {
+                // A running producer may be about to end, and leave its place to the newcomer.
+                boolean mayGetAnother = !isSilent(others.getLast()) && nowMillis - newcomer.cameMillis < OVERLAP_MILLIS;
+                if (!isSilent(others.getFirst()) || mayGetAnother) {
                     return false;
                 }
                 Source replaced = others.removeFirst().source;

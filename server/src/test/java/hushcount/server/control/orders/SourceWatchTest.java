@@ -225,6 +225,31 @@ class SourceWatchTest {
     }
 
     @Test
+    void theRestartOfAnotherProducerDoesNotPassForADeadOnes() {
+        for (boolean startsFirst : List.of(false, true)) {
+            startAtNoon();
+            Producer dead = client("apps");
+            Producer restarted = client("apps");
+            runTo(18);
+            dead.die();
+            runTo(19);
+            if (startsFirst) {
+                client("apps");
+                runTo(19.02);
+            }
+            restarted.end();
+            if (!startsFirst) {
+                runTo(19.02);
+                client("apps");
+            }
+
+            runTo(25);
+
+            assertThat(incidents()).containsExactly(incident(18, 24));
+        }
+    }
+
+    @Test
     void anotherTokensProducerReplacesNone() {
         Producer first = client("apps");
         runTo(18);
