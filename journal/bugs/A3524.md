@@ -14,6 +14,6 @@
 
 **Script.** `A3524-neighbours-deploy-hides-a-dead-producer.py`.
 
-**Fix.** A proper end leaves a vacancy for five minutes, which a newcomer fills before it replaces anyone. While the token has running producers, a newcomer also waits that long for one, since a deploy may start it first. A restart that takes longer, or spans a change of the controller's leader, still passes for the dead producer's. It was never released.
+**Fix.** A proper end leaves a vacancy for five minutes, which a newcomer fills before it replaces anyone. If the newcomer came first, the end gives the dead one back. Letting newcomers wait for a vacancy was tried, and marked minutes that had been sent. A restart that takes longer, or spans a change of the controller's leader, still passes for the dead producer's. It was never released.
 
 **Test.** `SourceWatchTest.theRestartOfAnotherProducerDoesNotPassForADeadOnes`.

@@ -73,7 +73,10 @@ public final class SourceWatch {
     /** The place of a producer that has ended on purpose. Its restart must not pass for a dead one's. */
     private record Vacancy(String token, long millis) {}
 
+    private record Replacement(Watched dead, Newcomer by) {}
+
     private final Outages outages;
+    private final List<Replacement> replacements = new ArrayList<>();
     private final List<Vacancy> vacancies = new ArrayList<>();
     private final Map<String, Watched> known = new LinkedHashMap<>();
     private final Map<String, Newcomer> newcomers = new LinkedHashMap<>();
@@ -100,10 +103,11 @@ public final class SourceWatch {
         lookedSteadyMillis = steadyMillis;
         Map<String, Source> logged = followLog(state, steadyMillis);
         Look look = new Look(state, nowMillis, steadyMillis);
+        vacancies.removeIf(one -> nowMillis - one.millis > OVERLAP_MILLIS);
+        replacements.removeIf(one -> nowMillis - one.by.cameMillis > OVERLAP_MILLIS);
         heard.forEach(look::hear);
         look.placeNewcomers();
         look.dropSucceeded();
-        vacancies.removeIf(one -> nowMillis - one.millis > OVERLAP_MILLIS);
         added.removeIf(one -> nowMillis - one.addedMillis > 2 * OVERLAP_MILLIS);
         known.values().stream().filter(look::isSilent).forEach(watched -> look.markWhatIsLate(watched.source));
         makeRoom();
@@ -206,9 +210,22 @@ public final class SourceWatch {
                 // A newcomer stays one, since it may have finished a dead producer's work.
                 watched.hasEnded = true;
                 if (known.remove(watched.source.spelt()) != null && !takeEarlySuccessorOf(watched)) {
-                    vacancies.add(new Vacancy(watched.source.token(), nowMillis));
+                    vacate(watched.source);
                 }
             }
+        }
+
+        /** A deploy may have started this producer's successor first, which then passed for a dead one's. */
+        private void vacate(Source ended) {
+            replacements.stream()
+                    .filter(one -> one.dead.source.token().equals(ended.token()) && !one.by.watched.hasEnded)
+                    .findFirst()
+                    .ifPresentOrElse(
+                            mistaken -> {
+                                replacements.remove(mistaken);
+                                known.put(mistaken.dead.source.spelt(), mistaken.dead);
+                            },
+                            () -> vacancies.add(new Vacancy(ended.token(), nowMillis)));
         }
 
         /** Forgets the silent producers whose successors started just before they stopped. */
@@ -257,14 +274,13 @@ public final class SourceWatch {
             if (vacancy.isPresent()) {
                 vacancies.remove(vacancy.get());
             } else if (!others.isEmpty() && others.getFirst().heardSteadyMillis <= newcomer.cameSteadyMillis) {
-                // A running producer may be about to end, and leave its place to the newcomer.
-                boolean mayGetAnother = !isSilent(others.getLast()) && nowMillis - newcomer.cameMillis < OVERLAP_MILLIS;
-                if (!isSilent(others.getFirst()) || mayGetAnother) {
+                if (!isSilent(others.getFirst())) {
                     return false;
                 }
-                Source replaced = others.removeFirst().source;
-                markGap(replaced, true, newcomer.cameMillis);
-                known.remove(replaced.spelt());
+                Watched dead = others.removeFirst();
+                markGap(dead.source, true, newcomer.cameMillis);
+                known.remove(dead.source.spelt());
+                replacements.add(new Replacement(dead, newcomer));
             } else if (!newcomer.watched.hasEnded) {
                 newcomer.watched.addedMillis = newcomer.cameMillis;
                 added.add(newcomer.watched);
