@@ -15,10 +15,16 @@ final class SourceProducers {
     private record Word(Reach reach, long heardSteadyMillis) {}
 
     private final Map<Long, Word> newest = new HashMap<>();
+    /** One has died, and the source has passed no time since. A run that fails at its start must not put it to rest. */
+    private boolean isStranded;
+
+    SourceProducers(boolean mayBeStranded) {
+        isStranded = mayBeStranded;
+    }
 
     /** Takes a watermark, and tells how many milliseconds the source is behind, if that is known. */
     OptionalLong behindAfter(Watermark watermark, long steadyMillis) {
-        newest.values().removeIf(word -> steadyMillis - word.heardSteadyMillis >= SILENT_MILLIS);
+        isStranded |= newest.values().removeIf(word -> steadyMillis - word.heardSteadyMillis >= SILENT_MILLIS);
         if (newest.size() < SourceWatch.MOST || newest.containsKey(watermark.producer())) {
             newest.put(watermark.producer(), new Word(watermark.reach(), steadyMillis));
         }
@@ -30,13 +36,14 @@ final class SourceProducers {
                         .filter(word -> word.reach.isPresumed() || word.reach.parts() > 0)
                         .mapToLong(word -> word.reach.behindMillis() + steadyMillis - word.heardSteadyMillis)
                         .max();
+        isStranded &= behind.isEmpty();
         if (watermark.isLast()) {
             newest.remove(watermark.producer());
         }
         return behind;
     }
 
-    boolean areAllGone() {
-        return newest.isEmpty();
+    boolean haveAllEnded() {
+        return newest.isEmpty() && !isStranded;
     }
 }

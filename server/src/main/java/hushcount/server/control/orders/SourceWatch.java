@@ -54,14 +54,15 @@ public final class SourceWatch {
 
     /** A source with its newest watermarks. */
     private static final class Watched {
-        final SourceProducers producers = new SourceProducers();
+        final SourceProducers producers;
         Source source;
         long heardSteadyMillis;
         boolean hasEnded;
         /** When it was placed without replacing another. Only the leader that did so knows. */
         long addedMillis = UNKNOWN;
 
-        Watched(Source source, long heardSteadyMillis) {
+        Watched(Source source, long heardSteadyMillis, boolean mayBeStranded) {
+            producers = new SourceProducers(mayBeStranded);
             this.source = source;
             this.heardSteadyMillis = heardSteadyMillis;
         }
@@ -123,7 +124,7 @@ public final class SourceWatch {
         Map<String, Source> logged = new LinkedHashMap<>();
         state.sources().forEach(source -> logged.put(source.spelt(), source));
         known.keySet().retainAll(logged.keySet());
-        logged.forEach((key, source) -> known.computeIfAbsent(key, _ -> new Watched(source, steadyMillis)));
+        logged.forEach((key, source) -> known.computeIfAbsent(key, _ -> new Watched(source, steadyMillis, !source.isResting())));
         return logged;
     }
 
@@ -190,12 +191,12 @@ public final class SourceWatch {
                     ? new Source(Long.toHexString(watermark.producer()), heard.token(), nowMillis, false)
                     : new Source(watermark.source(), "", nowMillis, false);
             if (unknown.hasName() || known.containsKey(unknown.spelt()) || newcomers.size() >= MOST) {
-                return known.computeIfAbsent(unknown.spelt(), _ -> new Watched(unknown, steadyMillis));
+                return known.computeIfAbsent(unknown.spelt(), _ -> new Watched(unknown, steadyMillis, false));
             }
             return newcomers
                     .computeIfAbsent(
                             unknown.spelt(),
-                            _ -> new Newcomer(new Watched(unknown, steadyMillis), nowMillis, steadyMillis))
+                            _ -> new Newcomer(new Watched(unknown, steadyMillis, false), nowMillis, steadyMillis))
                     .watched();
         }
 
@@ -205,7 +206,7 @@ public final class SourceWatch {
                 endedProducers.removeFirst();
             }
             if (watched.source.hasName()) {
-                watched.source = watched.source.resting(watched.producers.areAllGone());
+                watched.source = watched.source.resting(watched.producers.haveAllEnded());
             } else {
                 // A newcomer stays one, since it may have finished a dead producer's work.
                 watched.hasEnded = true;

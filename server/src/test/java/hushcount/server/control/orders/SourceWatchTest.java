@@ -296,6 +296,31 @@ class SourceWatchTest {
     }
 
     @Test
+    void runsThatFailAtTheirStartPutNoDeadConnectorToRestAndWakeNoStoppedOne() {
+        for (boolean died : List.of(false, true)) {
+            startAtNoon();
+            Producer first = connector(4, 4);
+            runTo(18);
+            if (died) {
+                first.die();
+            } else {
+                first.end();
+            }
+            for (int restart = 1; restart <= 20; restart++) {
+                runTo(18 + restart * 0.003);
+                if (restart == 10) {
+                    changeLeader();
+                }
+                connector(0, 4).end();
+            }
+
+            runTo(25);
+
+            assertThat(incidents()).isEqualTo(died ? List.of(incident(18, 24)) : List.of());
+        }
+    }
+
+    @Test
     void aGroupIsAsFarAsItsSlowestMemberAndNowhereWhileAPartitionHasNoReader() {
         for (boolean dies : List.of(false, true)) {
             startAtNoon();
