@@ -316,7 +316,10 @@ class SourceWatchTest {
 
             runTo(25);
 
-            assertThat(incidents()).isEqualTo(died ? List.of(incident(18, 24)) : List.of());
+            // The new leader goes by the log, which may be ten minutes behind.
+            assertThat(incidents())
+                    .hasSize(died ? 1 : 0)
+                    .allMatch(marked -> marked.spanning(incident(18, 24)).equals(marked));
         }
     }
 
