@@ -35,7 +35,7 @@ class WatermarkTimerTest {
         if (programFails) {
             timer.noteFailure();
         }
-        var unused = timer.end();
+        var _ = timer.end();
         timer.start();
         timer.endAndWait();
     }
