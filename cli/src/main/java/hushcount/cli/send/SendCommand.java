@@ -110,7 +110,8 @@ public final class SendCommand implements Callable<Integer> {
     }
 
     /** A pipe that is left before its end may have had more to come. */
-    private static void sendAll(List<FileSource> sources, Destination destination, RowRules rules, HushcountClient client) {
+    private static void sendAll(
+            List<FileSource> sources, Destination destination, RowRules rules, HushcountClient client) {
         try {
             sources.forEach(source -> source.sendTo(destination, rules));
         } catch (RuntimeException e) {

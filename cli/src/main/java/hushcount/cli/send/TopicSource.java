@@ -73,8 +73,8 @@ final class TopicSource implements Source {
             kafka.partitions(consumer, options.topic());
             TopicIdentity topic = TopicIdentity.of(admin, options.topic());
             if (!options.uniqueKeys) {
- refuseCompaction(admin, options.topic());
- }
+                refuseCompaction(admin, options.topic());
+            }
             try (ClusterBookmark bookmark = new ClusterBookmark(api, group.name(), topic, ClusterBookmark.runAt(api));
                     Consumer<byte[], byte[]> prober = topic.isKnown() ? null : kafka.consumer(null)) {
                 Landmarks landmarks =

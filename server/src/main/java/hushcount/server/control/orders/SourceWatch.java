@@ -124,7 +124,8 @@ public final class SourceWatch {
         Map<String, Source> logged = new LinkedHashMap<>();
         state.sources().forEach(source -> logged.put(source.spelt(), source));
         known.keySet().retainAll(logged.keySet());
-        logged.forEach((key, source) -> known.computeIfAbsent(key, _ -> new Watched(source, steadyMillis, !source.isResting())));
+        logged.forEach((key, source) ->
+                known.computeIfAbsent(key, _ -> new Watched(source, steadyMillis, !source.isResting())));
         return logged;
     }
 
