@@ -16,8 +16,10 @@ It showed in both runs of the script, for three and four of the nine clients. No
 - A gateway that is cut off still answers each envelope promptly, with a ticket. So it never counts as silent. `DoorChoice.noteReply` leaves it only once letters to two different nodes have failed, and 1.2 s after the first. The first failures take seconds to come.
 - `Door.tryHomeIfDue` tests the home gateway after 20 s with an empty envelope. That needs no peer, so it succeeds, and the client goes back to the node that is still cut off.
 
-**Fix.** A gateway that has awaited answers for 0.4 s and heard none pings its cell (`CellContact`). If no node answers within another second, it fails the letters that it holds, and refuses envelopes until one does.
+**Fix.** A gateway that has awaited answers for 0.4 s and heard none pings its cell (`CellContact`). If no node answers within another second, it fails the envelopes that it holds, and refuses new ones until one does.
 That includes the empty one by which a client tests its way home. Released clients need no change, since they leave a gateway that refuses.
+
+**Seen,** once each. Failing only the letters left waits of 4.0 s, since clients blamed the letters' nodes. With whole envelopes the longest wait in a cut of 50 s was 1.6 s.
 
 **What is left.** A gateway that still reaches part of its cell, as when its whole zone is cut off from the other nodes but not from producers, is not covered. That was not run.
 
