@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
  *   <li>A source is known from its first watermark, and passes time as its {@link SourceProducers} say.
  *   <li>One with a name rests once its producers have ended on purpose. What it has missed is marked when it returns.
  *   <li>One without a name is forgotten when its producer ends on purpose. If that falls silent, the next to start with its token
- *       takes its place.
+ *       takes its place, or one that started just before it stopped.
  *   <li>An operator who removes an incident ends the sources that would add it again; see {@link Incidents#removeWithSources}.
  * </ul>
  */
@@ -47,13 +47,22 @@ public final class SourceWatch {
     /** The leader itself was away, so it cannot tell who has been silent. */
     private static final long LONGEST_PAUSE_MILLIS = Duration.ofSeconds(10).toMillis();
 
+    /** A deploy may start a producer this long before it kills the old one. Two that start within this time are meant to run together. */
+    private static final long OVERLAP_MILLIS = Duration.ofMinutes(5).toMillis();
+
+    private static final long UNKNOWN = Long.MIN_VALUE / 2;
+
     /** A source with its newest watermarks. */
     private static final class Watched {
-        final SourceProducers producers = new SourceProducers();
+        final SourceProducers producers;
         Source source;
         long heardSteadyMillis;
+        boolean hasEnded;
+        /** When it was placed without replacing another. Only the leader that did so knows. */
+        long addedMillis = UNKNOWN;
 
-        Watched(Source source, long heardSteadyMillis) {
+        Watched(Source source, long heardSteadyMillis, boolean mayBeStranded) {
+            producers = new SourceProducers(mayBeStranded);
             this.source = source;
             this.heardSteadyMillis = heardSteadyMillis;
         }
@@ -62,9 +71,19 @@ public final class SourceWatch {
     /** A producer without a name, while it may yet turn out to replace a silent one. */
     private record Newcomer(Watched watched, long cameMillis, long cameSteadyMillis) {}
 
+    /** The place of a producer that has ended on purpose. Its restart must not pass for a dead one's. */
+    private record Vacancy(String token, long millis) {}
+
+    private record Replacement(Watched dead, Newcomer by) {}
+
     private final Outages outages;
+    private final List<Replacement> replacements = new ArrayList<>();
+    private final List<Vacancy> vacancies = new ArrayList<>();
     private final Map<String, Watched> known = new LinkedHashMap<>();
     private final Map<String, Newcomer> newcomers = new LinkedHashMap<>();
+    /** The producers that were added of late, and have replaced none. */
+    private final List<Watched> added = new ArrayList<>();
+
     /** A watermark that was held up on its way must not bring its producer back. */
     private final SequencedSet<Long> endedProducers = new LinkedHashSet<>();
 
@@ -85,8 +104,12 @@ public final class SourceWatch {
         lookedSteadyMillis = steadyMillis;
         Map<String, Source> logged = followLog(state, steadyMillis);
         Look look = new Look(state, nowMillis, steadyMillis);
+        vacancies.removeIf(one -> nowMillis - one.millis > OVERLAP_MILLIS);
+        replacements.removeIf(one -> nowMillis - one.by.cameMillis > OVERLAP_MILLIS);
         heard.forEach(look::hear);
         look.placeNewcomers();
+        look.dropSucceeded();
+        added.removeIf(one -> nowMillis - one.addedMillis > 2 * OVERLAP_MILLIS);
         known.values().stream().filter(look::isSilent).forEach(watched -> look.markWhatIsLate(watched.source));
         makeRoom();
         List<Source> sources = known.values().stream().map(one -> one.source).toList();
@@ -101,7 +124,8 @@ public final class SourceWatch {
         Map<String, Source> logged = new LinkedHashMap<>();
         state.sources().forEach(source -> logged.put(source.spelt(), source));
         known.keySet().retainAll(logged.keySet());
-        logged.forEach((key, source) -> known.computeIfAbsent(key, _ -> new Watched(source, steadyMillis)));
+        logged.forEach((key, source) ->
+                known.computeIfAbsent(key, _ -> new Watched(source, steadyMillis, !source.isResting())));
         return logged;
     }
 
@@ -168,12 +192,12 @@ public final class SourceWatch {
                     ? new Source(Long.toHexString(watermark.producer()), heard.token(), nowMillis, false)
                     : new Source(watermark.source(), "", nowMillis, false);
             if (unknown.hasName() || known.containsKey(unknown.spelt()) || newcomers.size() >= MOST) {
-                return known.computeIfAbsent(unknown.spelt(), _ -> new Watched(unknown, steadyMillis));
+                return known.computeIfAbsent(unknown.spelt(), _ -> new Watched(unknown, steadyMillis, false));
             }
             return newcomers
                     .computeIfAbsent(
                             unknown.spelt(),
-                            _ -> new Newcomer(new Watched(unknown, steadyMillis), nowMillis, steadyMillis))
+                            _ -> new Newcomer(new Watched(unknown, steadyMillis, false), nowMillis, steadyMillis))
                     .watched();
         }
 
@@ -183,11 +207,51 @@ public final class SourceWatch {
                 endedProducers.removeFirst();
             }
             if (watched.source.hasName()) {
-                watched.source = watched.source.resting(watched.producers.areAllGone());
+                watched.source = watched.source.resting(watched.producers.haveAllEnded());
             } else {
-                known.remove(watched.source.spelt());
-                newcomers.remove(watched.source.spelt());
+                // A newcomer stays one, since it may have finished a dead producer's work.
+                watched.hasEnded = true;
+                if (known.remove(watched.source.spelt()) != null && !takeEarlySuccessorOf(watched)) {
+                    vacate(watched.source);
+                }
             }
+        }
+
+        /** A deploy may have started this producer's successor first, which then passed for a dead one's. */
+        private void vacate(Source ended) {
+            replacements.stream()
+                    .filter(one -> one.dead.source.token().equals(ended.token()) && !one.by.watched.hasEnded)
+                    .findFirst()
+                    .ifPresentOrElse(
+                            mistaken -> {
+                                replacements.remove(mistaken);
+                                known.put(mistaken.dead.source.spelt(), mistaken.dead);
+                            },
+                            () -> vacancies.add(new Vacancy(ended.token(), nowMillis)));
+        }
+
+        /** Forgets the silent producers whose successors started just before they stopped. */
+        void dropSucceeded() {
+            known.values().stream()
+                    .filter(watched -> isSilent(watched) && !watched.source.hasName())
+                    .toList()
+                    .forEach(silent -> {
+                        if (takeEarlySuccessorOf(silent)) {
+                            known.remove(silent.source.spelt());
+                        }
+                    });
+        }
+
+        private boolean takeEarlySuccessorOf(Watched old) {
+            Optional<Watched> successor = added.stream()
+                    .filter(one -> one.source.token().equals(old.source.token())
+                            && !one.hasEnded
+                            && !isSilent(one)
+                            && one.addedMillis - old.addedMillis >= OVERLAP_MILLIS
+                            && Math.abs(old.source.passedMillis() - one.addedMillis) <= OVERLAP_MILLIS)
+                    .findFirst();
+            successor.ifPresent(added::remove);
+            return successor.isPresent();
         }
 
         /** A newcomer waits until all of its token's producers have been heard since it came, or one of them is silent. */
@@ -206,16 +270,27 @@ public final class SourceWatch {
         }
 
         private boolean place(Newcomer newcomer, List<Watched> others) {
-            if (!others.isEmpty() && others.getFirst().heardSteadyMillis <= newcomer.cameSteadyMillis) {
+            Optional<Vacancy> vacancy = vacancies.stream()
+                    .filter(one -> one.token.equals(newcomer.watched.source.token()))
+                    .findFirst();
+            if (vacancy.isPresent()) {
+                vacancies.remove(vacancy.get());
+            } else if (!others.isEmpty() && others.getFirst().heardSteadyMillis <= newcomer.cameSteadyMillis) {
                 if (!isSilent(others.getFirst())) {
                     return false;
                 }
-                Source replaced = others.removeFirst().source;
-                markGap(replaced, true, newcomer.cameMillis);
-                known.remove(replaced.spelt());
+                Watched dead = others.removeFirst();
+                markGap(dead.source, true, newcomer.cameMillis);
+                known.remove(dead.source.spelt());
+                replacements.add(new Replacement(dead, newcomer));
+            } else if (!newcomer.watched.hasEnded) {
+                newcomer.watched.addedMillis = newcomer.cameMillis;
+                added.add(newcomer.watched);
             }
-            LOG.info("Expecting watermarks from {}", newcomer.watched.source.spelt());
-            known.put(newcomer.watched.source.spelt(), newcomer.watched);
+            if (!newcomer.watched.hasEnded) {
+                LOG.info("Expecting watermarks from {}", newcomer.watched.source.spelt());
+                known.put(newcomer.watched.source.spelt(), newcomer.watched);
+            }
             return true;
         }
 
