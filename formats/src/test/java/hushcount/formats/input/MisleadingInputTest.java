@@ -14,6 +14,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayInputStream;
+import hushcount.fixtures.KnownBug;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -290,6 +291,14 @@ class MisleadingInputTest {
         assertThat(readKeys("track,region\na,US\nregion,track\nDE,b")).containsExactly("a|US", "b|DE");
         assertThatThrownBy(() -> read(HEADER + ROW + "event_id,song,user,time\n" + ROW))
                 .hasMessageContainingAll("line 3", "no column \"track\"");
+    }
+
+    @Test
+    @KnownBug(ids = "A3022", shownBy = "the row that may be cut")
+    void aLastRowThatMayBeCutInsideAnIdIsNamed() throws IOException {
+        assertThat(read("event_id,time,track,user\ne1,@,t,u100\ne2,@,t,u10").getLast())
+                .as("the row that may be cut")
+                .contains("line 3: ");
     }
 
     @ParameterizedTest
