@@ -588,7 +588,7 @@ paths:
           in: path
           required: true
           schema:
-            enum: [clock, add-node, drain, retire-certificates, retire-join-secrets, show-upgrade, finalize-upgrade, begin-maintenance, end-maintenance, show-maintenance, add-incident, remove-incident, list-incidents, check-import, show-trouble, give-up, give-up-days, list-removed-nodes, declare-lost, declare-moved, skip-store-check, take-over-store, claim, begin, abandon-day, create-token, revoke-token, list-tokens, apply-config, show-config, audit-log]
+            enum: [clock, add-node, drain, retire-certificates, retire-join-secrets, show-upgrade, finalize-upgrade, begin-maintenance, end-maintenance, show-maintenance, add-incident, remove-incident, list-incidents, check-import, show-trouble, give-up, give-up-days, list-removed-nodes, declare-lost, declare-moved, skip-store-check, take-over-store, declare-rehearsal, claim, begin, abandon-day, create-token, revoke-token, list-tokens, apply-config, show-config, audit-log]
           example: clock
         - $ref: "#/components/parameters/ticket"
       requestBody:

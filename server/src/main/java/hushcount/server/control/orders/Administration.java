@@ -103,6 +103,7 @@ public record Administration(
             case AdminRequest.DeclareMoved() -> declareMoved();
             case AdminRequest.SkipStoreCheck() -> new StoreOrders(state, nodeReports).skipCheck(nowMillis);
             case AdminRequest.TakeOverStore(int from) -> new StoreOrders(state, nodeReports).takeOver(from);
+            case AdminRequest.DeclareRehearsal() -> new StoreOrders(state, nodeReports).declareRehearsal();
             case AdminRequest.Claim _ -> claim();
             case AdminRequest.Begin() -> begin();
             case AdminRequest.AbandonDay order -> abandon(order);

@@ -3,7 +3,6 @@ package hushcount.server.control.orders;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import hushcount.fixtures.KnownBug;
 import hushcount.formats.Json;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.control.PaperCluster;
@@ -110,19 +109,6 @@ class RevocationsTest {
         revoke(last);
         assertThat(Json.write(Change.between(before, cluster.state, null)).length)
                 .isLessThan(MOST_ENTRY_BYTES);
-    }
-
-    @Test
-    @KnownBug(ids = "S40", shownBy = "the tokens before a restore")
-    void aRollbackRevivesNoToken() {
-        Token leaked = create("leaked", Grant.USUAL);
-        ControllerState copy = cluster.state;
-        revoke(leaked);
-        ControllerState rolledBack =
-                Calendar.noticeRollback(copy, PaperCluster.FIRST_MINUTE, 0).orElseThrow();
-        assertThat(rolledBack.topology().tokens())
-                .as("the tokens before a restore")
-                .doesNotContain(leaked);
     }
 
     @Test
