@@ -35,6 +35,11 @@ public interface ClusterClock {
         return true;
     }
 
+    /** Whether a time daemon says that it has set this machine's clock. */
+    default boolean isOwnClockSet() {
+        return false;
+    }
+
     /** Whether it moves by itself, so that work can be timed by how far away the minute's end is. */
     default boolean flows() {
         return true;

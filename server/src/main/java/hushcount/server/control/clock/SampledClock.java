@@ -149,6 +149,11 @@ public final class SampledClock implements ClusterClock {
         return samplesOf(nodes, own()).stream().allMatch(sample -> steadyMillis() + sample.guardedLead() >= millis);
     }
 
+    @Override
+    public boolean isOwnClockSet() {
+        return own().standing() == Standing.SYNCHRONIZED;
+    }
+
     /** From the nearest of these nodes' clocks, so that one wrong peer among several accuses no other node. */
     public ClockOffset offsetFrom(List<String> nodes) {
         return nodes.stream()
