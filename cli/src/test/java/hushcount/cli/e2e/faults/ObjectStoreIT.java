@@ -510,7 +510,7 @@ class ObjectStoreIT {
             drill.setClock(midnight.plus(ofMinutes(1)));
             drill.awaitWithheld("belongs to another run");
             operator(drill, "recover", "--confirm=rehearsal").ok();
-            drill.await("a release without a mark", () -> drill.latest().equals(Optional.of(midnight)));
+            drill.awaitStatus("a release without a mark", status -> midnight.equals(status.publishedMinute()));
             assertThat(store.names("writers/")).hasSize(1);
 
             operator(drill, "recover", "--confirm=take-over-store").ok();
