@@ -44,6 +44,6 @@ A clock that is behind the last release is surely slow, and is passed over. So i
 
 **Cost.** After a start of most nodes, one clock that is slow by over five minutes, but by less than the outage, holds events and releases back until someone acts. A running cluster is as before.
 
-**What is left.** Wrong clocks that no right one contradicts: all are ahead, the right node is down from the start, or most creep.
+**What is left.** Wrong clocks that no right one contradicts: all are ahead, the cluster goes on without the right node ([L3500](L3500.md)), or most creep.
 
 **Tests.** `ClockLeapTest.twoOfThreeNodesThatAllStartWithClocksAheadMoveNoTime`, which was the expected failure, and the three after it.

@@ -210,6 +210,16 @@ class ClockLeapTest {
     }
 
     @Test
+    void norIfTheRightClockStartsLast() {
+        machines.clear();
+        List.of("a", "b").forEach(node -> machines.put(node, new Machine(node, DAY)));
+        letTimePass();
+        machines.put("c", new Machine("c", 0));
+        letTimePass();
+        assertAllAgreeOn(0);
+    }
+
+    @Test
     void aClockThatStartsSlowAfterALongOutageHoldsTheOthersBackUntilItIsSetRight() {
         startWithOneClockSlowByLessThanTheOutage();
         machines.get("c").errorMillis = 0;
