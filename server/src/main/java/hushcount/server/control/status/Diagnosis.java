@@ -141,13 +141,16 @@ public record Diagnosis(ControllerState state, NodeReports nodeReports) {
                     "Bring their nodes back or make room on their disks, and see the problems listed. If every copy of a shard is gone for good, run "
                             + ABANDON + ".");
         }
-        List<String> disputed = counters(shard -> disputed(shard, minute));
+        List<String> disputed = counters(shard -> disputed(shard, minute) && !isSplitBySeed(shard, minute, replacedSeed));
         if (!disputed.isEmpty()) {
             return withheld(
                     "The copies of these counter shards disagree: their counts or their secrets differ.",
                     disputed,
                     "Restart their nodes one at a time, which rebuilds the minute from the ledgers. If they still disagree, run "
                             + ABANDON + ".");
+        }
+        if (!counters(shard -> disputed(shard, minute)).isEmpty()) {
+            return withheldForNewSalt();
         }
         int counting = state.view().openCounterShards();
         List<String> missing = counters(shard -> shard < counting && !agreed(shard, minute));
@@ -161,16 +164,20 @@ public record Diagnosis(ControllerState state, NodeReports nodeReports) {
         return withheldAlthoughCounted(minute, replacedSeed);
     }
 
+    private Withheld withheldForNewSalt() {
+        return withheld(
+                "The minute's noise has a new salt, and the counters are closing the minute again with it.",
+                List.of(),
+                "They do that by themselves. If this lasts, see the problems listed.");
+    }
+
     private Withheld withheldAlthoughCounted(int minute, OptionalLong replacedSeed) {
         List<Agreement.Claim> claims = Agreement.ofAllShards(state, nodeReports, minute);
         Agreement.Comparison comparison = Agreement.compare(state, nodeReports, claims, minute);
         if (comparison == Agreement.Comparison.ROWS_DIFFER
                 && replacedSeed.isPresent()
                 && Agreement.differOnlyBySeed(state, nodeReports, claims, minute, replacedSeed.getAsLong())) {
-            return withheld(
-                    "The minute's noise has a new salt, and the counters are closing the minute again with it.",
-                    List.of(),
-                    "They do that by themselves. If this lasts, see the problems listed.");
+            return withheldForNewSalt();
         }
         return switch (comparison) {
             case MIXED_HISTORIES ->
@@ -579,6 +586,17 @@ public record Diagnosis(ControllerState state, NodeReports nodeReports) {
                 && Set.copyOf(Agreement.claims(nodeReports.counterCopies(state.topology(), shard), minute))
                                 .size()
                         > 1;
+    }
+
+    /** Whether two copies have counted the same rows, and only one has closed the minute again under its present seed. */
+    private boolean isSplitBySeed(int shard, int minute, OptionalLong replacedSeed) {
+        long seed = state.progress().salting().seedOf(minute);
+        List<Long> sums = Agreement.claims(nodeReports.counterCopies(state.topology(), shard), minute).stream()
+                .map(Agreement.Claim::sum)
+                .toList();
+        return replacedSeed.stream()
+                .filter(replaced -> replaced != seed)
+                .anyMatch(replaced -> sums.stream().anyMatch(sum -> sums.contains(sum - replaced + seed)));
     }
 
     private List<String> counters(IntPredicate which) {

@@ -124,6 +124,13 @@ class CalendarTest {
         assertThat(diagnosis.withheld(OptionalLong.of(0)).reason()).contains("a new salt");
         assertThat(diagnosis.withheld(OptionalLong.of(0)).remedy()).doesNotContain("abandon");
 
+        cluster.report((node, shard) ->
+                node.equals("n3") ? List.of() : List.of(new Claim(shard, 0, node.equals("n1") ? 0 : draw.seed())));
+        assertThat(diagnosis.withheld(OptionalLong.of(0)).reason())
+                .as("while only one of two copies has the new salt")
+                .contains("a new salt");
+        assertThat(diagnosis.withheld(OptionalLong.of(1)).reason()).contains("disagree");
+
         cluster.report((_, shard) -> List.of(new Claim(shard, 0, shard < 5 ? 1 : draw.seed())));
         assertThat(diagnosis.withheld(OptionalLong.of(0)).reason()).contains("do not add up");
     }
