@@ -43,9 +43,7 @@ final class NetworkTransport implements Transport, AutoCloseable {
     private final @Nullable SSLContext tls;
     private final HttpRoutes http;
     private final Map<Node, RpcConnection> connections = new HashMap<>();
-    private final ReceiptHolder receipts = new ReceiptHolder(
-            Environment.SYSTEM,
-            (node, receipt, timeout) -> connection(node).call(Ingest.RECEIPT_METHOD, receipt, timeout));
+    private final ReceiptHolder receipts = new ReceiptHolder(Environment.SYSTEM, this::show);
     private Greeting greeting;
     private List<Node> nodes = List.of();
     private @Nullable RouteTable followed;
@@ -150,6 +148,17 @@ final class NetworkTransport implements Transport, AutoCloseable {
 
     private static Node oneOf(List<Node> candidates) {
         return candidates.get(ThreadLocalRandom.current().nextInt(candidates.size()));
+    }
+
+    private CompletableFuture<byte[]> show(Node node, byte[] receipt, Duration timeout) {
+        return connection(node).call(Ingest.RECEIPT_METHOD, receipt, timeout).exceptionallyCompose(failure -> {
+            if (receipt.length == 0 || !RpcException.is(RpcException.Kind.UNAUTHORIZED, failure)) {
+                return CompletableFuture.failedFuture(failure);
+            }
+            // The node checks the receipt, and hangs up.
+            RpcConnection once = new RpcConnection(node.address(), tls, Greeting.showing(receipt));
+            return once.call(Ingest.RECEIPT_METHOD, receipt, timeout).whenComplete((answer, refusal) -> once.close());
+        });
     }
 
     /** A connection greets with the same words each time that it dials, so a new run takes new ones. */

@@ -23,7 +23,7 @@ public final class ProducerPort implements AutoCloseable {
         port = new RpcServer(
                 new InetSocketAddress(host, config.self().ingestPort()),
                 config.plainHttp() ? null : tls,
-                secret -> ingest.producer(secret).isPresent());
+                ingest::admits);
         port.hangUpWhile(() -> !ingest.knowsTokens());
         port.whenIncompatible((secret, reason) ->
                 ingest.producer(secret).ifPresent(token -> incompatible.refused(token.name(), reason)));

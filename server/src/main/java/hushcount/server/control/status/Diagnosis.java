@@ -141,16 +141,19 @@ public record Diagnosis(ControllerState state, NodeReports nodeReports) {
                     "Bring their nodes back or make room on their disks, and see the problems listed. If every copy of a shard is gone for good, run "
                             + ABANDON + ".");
         }
-        List<String> disputed = counters(shard -> disputed(shard, minute) && !isSplitBySeed(shard, minute, replacedSeed));
+        List<String> disputed = counters(shard -> disputed(shard, minute));
         if (!disputed.isEmpty()) {
+            if (replacedSeed.isPresent()
+                    && counters(shard ->
+                                    disputed(shard, minute) && !lagsBySeed(shard, minute, replacedSeed.getAsLong()))
+                            .isEmpty()) {
+                return withheldForNewSalt();
+            }
             return withheld(
                     "The copies of these counter shards disagree: their counts or their secrets differ.",
                     disputed,
                     "Restart their nodes one at a time, which rebuilds the minute from the ledgers. If they still disagree, run "
                             + ABANDON + ".");
-        }
-        if (!counters(shard -> disputed(shard, minute)).isEmpty()) {
-            return withheldForNewSalt();
         }
         int counting = state.view().openCounterShards();
         List<String> missing = counters(shard -> shard < counting && !agreed(shard, minute));
@@ -162,6 +165,13 @@ public record Diagnosis(ControllerState state, NodeReports nodeReports) {
                             + ABANDON + ".");
         }
         return withheldAlthoughCounted(minute, replacedSeed);
+    }
+
+    private boolean lagsBySeed(int shard, int minute, long replacedSeed) {
+        return Agreement.copiesDifferOnlyBySeed(
+                Agreement.claims(nodeReports.counterCopies(state.topology(), shard), minute),
+                state.progress().salting().seedOf(minute),
+                replacedSeed);
     }
 
     private Withheld withheldForNewSalt() {
@@ -586,17 +596,6 @@ public record Diagnosis(ControllerState state, NodeReports nodeReports) {
                 && Set.copyOf(Agreement.claims(nodeReports.counterCopies(state.topology(), shard), minute))
                                 .size()
                         > 1;
-    }
-
-    /** Whether two copies have counted the same rows, and only one has closed the minute again under its present seed. */
-    private boolean isSplitBySeed(int shard, int minute, OptionalLong replacedSeed) {
-        long seed = state.progress().salting().seedOf(minute);
-        List<Long> sums = Agreement.claims(nodeReports.counterCopies(state.topology(), shard), minute).stream()
-                .map(Agreement.Claim::sum)
-                .toList();
-        return replacedSeed.stream()
-                .filter(replaced -> replaced != seed)
-                .anyMatch(replaced -> sums.stream().anyMatch(sum -> sums.contains(sum - replaced + seed)));
     }
 
     private List<String> counters(IntPredicate which) {
