@@ -175,6 +175,81 @@ class SourceWatchTest {
     }
 
     @Test
+    void aShortRunThatFinishesADeadProducersWorkEndsItsSource() {
+        Producer first = client("jobs");
+        runTo(18);
+        first.die();
+        Producer again = client("jobs");
+        runTo(18.004);
+        again.end();
+
+        runTo(25);
+
+        assertThat(incidents()).isEmpty();
+        assertThat(cluster.state.sources()).isEmpty();
+    }
+
+    @Test
+    void aDeployMayStartTheNewProducerBeforeItKillsTheOld() {
+        Producer old = client("apps");
+        runTo(18);
+        client("apps");
+        runTo(18.03);
+        old.die();
+
+        runTo(25);
+
+        assertThat(incidents()).isEmpty();
+    }
+
+    @Test
+    void butOneReplacesNoTwoAndNoneThatItStartedWith() {
+        Producer stopped = client("apps");
+        Producer crashed = client("apps");
+        runTo(18);
+        client("apps");
+        runTo(18.01);
+        stopped.end();
+        crashed.die();
+        runTo(25);
+        assertThat(incidents()).containsExactly(incident(18, 24));
+
+        startAtNoon();
+        Producer first = client("apps");
+        runTo(12.005);
+        client("apps");
+        runTo(12.01);
+        first.die();
+        runTo(25);
+        assertThat(incidents()).containsExactly(incident(12, 24));
+    }
+
+    @Test
+    void theRestartOfAnotherProducerDoesNotPassForADeadOnes() {
+        for (boolean startsFirst : List.of(false, true)) {
+            startAtNoon();
+            Producer dead = client("apps");
+            Producer restarted = client("apps");
+            runTo(18);
+            dead.die();
+            runTo(19);
+            if (startsFirst) {
+                client("apps");
+                runTo(19.02);
+            }
+            restarted.end();
+            if (!startsFirst) {
+                runTo(19.02);
+                client("apps");
+            }
+
+            runTo(25);
+
+            assertThat(incidents()).containsExactly(incident(18, 24));
+        }
+    }
+
+    @Test
     void anotherTokensProducerReplacesNone() {
         Producer first = client("apps");
         runTo(18);
@@ -217,6 +292,34 @@ class SourceWatchTest {
             runTo(26);
 
             assertThat(incidents()).isEqualTo(back < 24 ? List.of() : List.of(incident(18, 24)));
+        }
+    }
+
+    @Test
+    void runsThatFailAtTheirStartPutNoDeadConnectorToRestAndWakeNoStoppedOne() {
+        for (boolean died : List.of(false, true)) {
+            startAtNoon();
+            Producer first = connector(4, 4);
+            runTo(18);
+            if (died) {
+                first.die();
+            } else {
+                first.end();
+            }
+            for (int restart = 1; restart <= 20; restart++) {
+                runTo(18 + restart * 0.003);
+                if (restart == 10) {
+                    changeLeader();
+                }
+                connector(0, 4).end();
+            }
+
+            runTo(25);
+
+            // The new leader goes by the log, which may be ten minutes behind.
+            assertThat(incidents())
+                    .hasSize(died ? 1 : 0)
+                    .allMatch(marked -> marked.spanning(incident(18, 24)).equals(marked));
         }
     }
 
