@@ -1,7 +1,7 @@
 package hushcount.wire;
 
-import java.util.Optional;
 import java.util.Base64;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,12 +1,12 @@
 package hushcount.server.ledger;
 
-import hushcount.server.view.ClusterClock;
 import static hushcount.server.ledger.Fixtures.DAY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.env.Clock;
 import hushcount.formats.Minutes;
 import hushcount.server.raft.host.DamageTest;
+import hushcount.server.view.ClusterClock;
 import hushcount.server.view.View;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -80,7 +80,8 @@ class ReceiptsIT {
 
     @Test
     void anIdleJavaClientShowsItAlsoIfItsTokenIsLostWithTheRest() throws Exception {
-        String token = drill.run("admin", "token", "create", "newer", "--role", "ingest").ok();
+        String token = drill.run("admin", "token", "create", "newer", "--role", "ingest")
+                .ok();
         try (HushcountClient client = drill.cluster.client().token(token).connect()) {
             drill.tally.send(client, drill.plays(100));
             drill.await("a receipt", () -> drill.metric(node, "receipts_total") > 1);

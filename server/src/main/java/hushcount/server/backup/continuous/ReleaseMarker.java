@@ -54,7 +54,8 @@ final class ReleaseMarker implements MarkWait.Marker {
             return switch (standing.join()) {
                 case WRITER -> other.isPresent() ? minuteOf(other) : leaveMark(view);
                 // The live cluster's marks run ahead of a rehearsal, and say nothing about it.
-                case REHEARSAL -> withoutMark(view, minuteOf(other.filter(mark -> ReleaseMarks.isByWriterOf(view, mark))));
+                case REHEARSAL ->
+                    withoutMark(view, minuteOf(other.filter(mark -> ReleaseMarks.isByWriterOf(view, mark))));
                 case REPLACED -> throw new Succession.ReplacedException();
             };
         });
@@ -68,7 +69,8 @@ final class ReleaseMarker implements MarkWait.Marker {
                 || view.topology().roster().level().admitsRelease6()) {
             return forgotten;
         }
-        throw new IOException("its folder belongs to another run of this cluster. Run `hushcount admin recover`, and order `take-over-store` or `rehearsal`");
+        throw new IOException(
+                "its folder belongs to another run of this cluster. Run `hushcount admin recover`, and order `take-over-store` or `rehearsal`");
     }
 
     private OptionalInt leaveMark(View view) throws IOException {

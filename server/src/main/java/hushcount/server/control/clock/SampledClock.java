@@ -88,7 +88,8 @@ public final class SampledClock implements ClusterClock {
             return OptionalLong.empty();
         }
         long lead = countedLeads(group, kept, earliestCredibleLead(nodes, own, passed))[last];
-        // The lower of two may be one slow clock's time, and a node that has yet to start may have the only right clock.
+        // The lower of two may be one slow clock's time, and a node that has yet to start may have the only right
+        // clock.
         boolean hasHeardAll = lastSamplesOf(nodes, own).count() == nodes.size();
         if (showing(lead, group) >= majorityOf(nodes) && (hasHeardAll || !isNew(own))) {
             leaps.noteAgreed(lead);

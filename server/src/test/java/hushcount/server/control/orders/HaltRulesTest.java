@@ -1,9 +1,9 @@
 package hushcount.server.control.orders;
 
-import hushcount.fixtures.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import hushcount.fixtures.KnownBug;
 import hushcount.formats.Json;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.admin.Refusal;
@@ -153,9 +153,12 @@ class HaltRulesTest {
         now += 1000;
         storeCatalogue("first+embargo", null);
         Instant backedUp = Instant.ofEpochMilli(now);
-        ControllerState halted = Calendar.noticeRollback(snapshot, PaperCluster.FIRST_MINUTE, 0).orElseThrow();
+        ControllerState halted =
+                Calendar.noticeRollback(snapshot, PaperCluster.FIRST_MINUTE, 0).orElseThrow();
         cluster.state = Calendar.abandon(
-                halted, Calendar.lastDayToAbandon(halted, now), halted.topology().roster().nodes());
+                halted,
+                Calendar.lastDayToAbandon(halted, now),
+                halted.topology().roster().nodes());
         now += 1000;
         storeCatalogue(presentCatalogue() + "+update", null);
         storeCatalogue("first+embargo", backedUp);
