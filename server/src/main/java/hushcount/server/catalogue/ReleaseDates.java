@@ -35,6 +35,10 @@ final class ReleaseDates {
     private static final Pattern THREE_NUMBERS =
             Pattern.compile("\\s*(\\d{1,4})[-./](\\d\\d?)[-./](\\d{1,4})(?![\\d./-])");
 
+    private static final Pattern MONTH_ALONE = Pattern.compile("\\d{4}-(0\\d|1[0-2])");
+    private static final Pattern WORDED = Pattern.compile(
+            "(?i)(?:\\d\\d?[- ])?(?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]{0,6}(?: \\d\\d?,?)?[- ](\\d{4})");
+
     private static final String LAST_DAY = "9999-12-31";
     private static final String LAST_MINUTE = LAST_DAY + "T23:59Z";
     /** Go and .NET write this day for a date that was never set. */
@@ -139,7 +143,10 @@ final class ReleaseDates {
     boolean looksLikeComing(String text) {
         Matcher parts = THREE_NUMBERS.matcher(text);
         if (!parts.lookingAt()) {
-            return false;
+            Matcher worded = WORDED.matcher(text);
+            return worded.matches()
+                    ? Integer.parseInt(worded.group(1)) >= today.getYear()
+                    : MONTH_ALONE.matcher(text).matches() && mayBeToCome(text);
         }
         if (parts.group(1).length() == 4) {
             return isComing(parts.group(1), parts.group(2), parts.group(3));
