@@ -53,8 +53,7 @@ H3094 is a cost that stays: one full node beside a dead one stops all events.
 
 ## Leads
 
-- `artist=Ada --over label=Harbour` gives 200% if she has other labels.
-- Without prices, album fans of 200 plays a day put 48 to 50 of 50 albums above their intervals, in one run. Priced keys' evenings missed 8 to 10% of the time.
+- Priced keys' evenings missed 8 to 10% of the time.
 - With a zone out, one full survivor would stop every shard. `DiskGuard` may count a half-written claim twice.
 - Three full nodes took 1.7 million more events after a kill of all, for no known reason.
 - An import's dry run passed half a day under `y=/m=/d=/h=` folders, before A3070's fix. A link hid a Delta log.

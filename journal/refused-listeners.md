@@ -55,8 +55,8 @@ Under fixed caps or after midnight, a refused event may count when it comes agai
 **The copies' audit.** A note's samples have bit 14 set, and then their low 8 bits name the key indexes. Every replica demands exactly one twin's row for each of those bits, in the effect's minute.
 The later audit accepts such samples only if those accounts' bits were clear and nothing else in the effect changed. It leaves the row's fields unchecked, since no choice of them raises a norm.
 
-**Time.** A look-up now reads two keys for each one that was asked for. A listener moves at most one twin of each kind, against hundreds of keys, so the [limits on look-ups](../docs/internals/privacy-audit.md#limits-on-look-ups) were left as they are.
-For a look-up of one key, though, the signal can be twice what they assume.
+**Time.** A look-up now reads two keys for each one that was asked for. A listener moves at most one twin of each kind, so the [limits on look-ups](../docs/internals/privacy-audit.md#limits-on-look-ups) charge that many keys more.
+They did not at first, which a review found ([N3541](bugs/N3541.md)).
 
 ## Options
 

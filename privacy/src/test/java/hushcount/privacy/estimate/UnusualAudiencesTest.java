@@ -1,5 +1,7 @@
 package hushcount.privacy.estimate;
 
+import java.util.stream.IntStream;
+import hushcount.privacy.RuleVersions;
 import static hushcount.privacy.Tree.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -41,6 +43,23 @@ class UnusualAudiencesTest {
                         plays.add(new Play(start + 3 * play, ofAlbum ? play % TRACKS : JudgedDay.OTHER));
                     }
                 }));
+    }
+
+    /** The tallies sample one refusal in 16, so they often show only half of these 60. */
+    @Test
+    void aKeyThatHasAllOfAFewRefusalsStaysInItsInterval() {
+        assertThat(missesOfFewRefusals(new RuleVersions(3, 6))).isGreaterThan(10);
+        assertThat(missesOfFewRefusals(RuleVersions.NEWEST)).isLessThanOrEqualTo(5);
+    }
+
+    /** Of 100 days. */
+    private static long missesOfFewRefusals(RuleVersions versions) {
+        Calibration day = Calibration.of(EXACT.withCaps(new Caps(120, 4, 0)), versions);
+        return IntStream.range(0, 100)
+                .mapToObj(seed -> new JudgedDay(day, 1, seed).with(60, (random, plays) ->
+                        random.ints(5, 0, MINUTES).forEach(minute -> plays.add(new Play(minute, 0)))))
+                .filter(judged -> judged.figures(-1, MINUTES - 1).getFirst().misses())
+                .count();
     }
 
     private static void listen(SplittableRandom random, List<Play> plays, double meanEvents, double shareOfTracks) {

@@ -90,6 +90,7 @@ final class SpanEstimator implements Estimator {
         repeats = new RepeatReader(
                 calibration.parameters().capsOf(keyIndex),
                 AlbumListening.mostRatio(calibration.parameters(), keyIndex),
+                calibration.versions().allowsForUnsampledRepeats(),
                 tallies,
                 traffic,
                 demand,
