@@ -8,7 +8,7 @@ import java.util.List;
  *
  * @param multiplier the noise of the one Gaussian mechanism that the whole day is, at a sensitivity of 1
  * @param samplerError what computing that noise in doubles does
- * @param scales the noise of a single release: for each key, then for each key's tallies over everyone and by group, if any, then for each key's {@link RefusedListeners}, then for the {@link Delays}, and last for the {@link Activity} of a day with self-set caps
+ * @param scales the noise of a single release: for each key, then for each key's tallies over everyone and by group, if any, then for each key's {@link RefusedListeners} by key and again by group, then for the {@link Delays}, and last for the {@link Activity} of a day with self-set caps
  */
 public record Budget(double multiplier, SamplerError samplerError, List<Double> scales) {
     public static final double GAUSSIAN_DELTA = 0.9;
@@ -124,7 +124,9 @@ public record Budget(double multiplier, SamplerError samplerError, List<Double> 
             }
         }
         if (forRefused > 0) {
-            keys.forEach(key -> parts.add(new Part(1 / Math.sqrt(forRefused * key.share()), 1)));
+            for (double part : List.of(1 - RefusedListeners.PART_FOR_GROUPS, RefusedListeners.PART_FOR_GROUPS)) {
+                keys.forEach(key -> parts.add(new Part(1 / Math.sqrt(part * forRefused * key.share()), 1)));
+            }
         }
         int mostSampled = DelaySample.most(caps.points());
         for (double share : Delays.shares(versions, estimation.groups(keys.getFirst()))) {

@@ -1,18 +1,26 @@
 package hushcount.privacy;
 
+import java.util.List;
+
 /**
  * Reserved keys that show on which keys the caps refuse a crowd. Each key that has estimates has one, with the same fields. They
  * are stored and noised like any key, and never listed.
  *
  * <p>One refused event in a {@link #stride} is drawn, by its id. A listener's first drawn event <i>notes</i> her: it adds 1 to the
- * reserved key of the key that refused it. That happens once a day for the main key, and once for each rollup.
+ * reserved key of the key that refused it. That happens once a day for the main key, and once for each rollup. She also adds 1 to a key of
+ * the event's group, as the {@link Tallies} have them, which shows how many notes are usual.
  */
 public final class RefusedListeners {
     /** The share of the budget that these keys take on a day with estimates. It raises the counts' noise by half as much. */
     public static final double SHARE = 0.02;
 
-    /** The key index of the main key's. Those of the rollups follow. */
+    /** The part of that for the groups' keys, which are large and need little. */
+    static final double PART_FOR_GROUPS = 0.05;
+
+    /** The key index of the main key's. Those of the rollups follow, and then the groups' in the same order. */
     private static final int FIRST_INDEX = 64;
+
+    private static final int INDEXES = 2 * Parameters.MAX_KEYS;
 
     /** A shorter stride would spend most listeners' one note on a stray refusal. */
     private static final int LEAST_STRIDE = 8;
@@ -44,13 +52,28 @@ public final class RefusedListeners {
         return FIRST_INDEX + keyIndex;
     }
 
-    public static boolean isIndex(int keyIndex) {
-        return keyIndex >= FIRST_INDEX && keyIndex < indexOf(Parameters.MAX_KEYS);
+    /** The same for their groups' keys. */
+    public static int indexOfGroups(int keyIndex) {
+        return indexOf(Parameters.MAX_KEYS + keyIndex);
     }
 
-    /** The reverse of {@link #indexOf}. */
+    public static boolean isIndex(int keyIndex) {
+        return keyIndex >= FIRST_INDEX && keyIndex < FIRST_INDEX + INDEXES;
+    }
+
+    /** Whether it is the index of a single key's, and not of a group's. */
+    public static boolean isOfOneKey(int keyIndex) {
+        return keyIndex >= FIRST_INDEX && keyIndex < indexOfGroups(0);
+    }
+
+    /** The reverse of {@link #indexOf} and of {@link #indexOfGroups}. */
     public static int ownerOf(int index) {
-        return index - FIRST_INDEX;
+        return (index - FIRST_INDEX) % Parameters.MAX_KEYS;
+    }
+
+    /** The reserved key of a group, or of everyone if the key index has no groups. */
+    public static byte[] keyOfGroup(int keyIndex, List<String> group) {
+        return KeyCodec.encode(indexOfGroups(keyIndex), group);
     }
 
     /** The reserved key of an encoded key. */

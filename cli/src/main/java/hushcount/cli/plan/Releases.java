@@ -63,6 +63,8 @@ public final class Releases {
     /** Null on a day without refused listeners, and for a sample that is scaled up, in which one note would pass for a crowd. */
     private @Nullable RefusedCrowd crowd;
 
+    private final Map<Integer, long[]> notesOfGroups = new HashMap<>();
+
     private long latestKey;
     /** The published notes of that key, once an estimate has needed them. */
     private long @Nullable [] notes;
@@ -203,7 +205,7 @@ public final class Releases {
         }
         Estimator estimator = estimatorFor(group);
         for (int minute = MINUTES - 1; minute >= first; minute -= step) {
-            Estimate estimate = total(estimator, minute);
+            Estimate estimate = total(group, estimator, minute);
             estimates[minute] = estimate.withheld() ? WITHHELD : estimate.value();
         }
         return estimates;
@@ -211,7 +213,7 @@ public final class Releases {
 
     /** The estimate of the running total of the key last published. */
     public Estimate total(KeyDay key, int minute) {
-        return total(estimatorFor(key.group()), minute);
+        return total(key.group(), estimatorFor(key.group()), minute);
     }
 
     /** The estimate of its change. */
@@ -227,12 +229,28 @@ public final class Releases {
                         counts[minute],
                         since,
                         minute,
-                        this::notesAt);
+                        notesOf(key.group(), crowd));
     }
 
-    private Estimate total(Estimator estimator, int minute) {
+    private Estimate total(int group, Estimator estimator, int minute) {
         Estimate estimate = estimator.total(minute, waypoints(minute), counts[minute]);
-        return crowd == null ? estimate : crowd.total(estimate, counts[minute], minute, this::notesAt);
+        return crowd == null ? estimate : crowd.total(estimate, counts[minute], minute, notesOf(group, crowd));
+    }
+
+    private RefusedCrowd.Notes notesOf(int groupOfKey, RefusedCrowd reader) {
+        int group = talliedGroupOf(groupOfKey);
+        return new RefusedCrowd.Notes(
+                this::notesAt,
+                minute -> reader.usualRate(
+                        estimatorOf(group), notesOfGroups.computeIfAbsent(group, this::publishNotesOfGroup)[minute], minute));
+    }
+
+    private long[] publishNotesOfGroup(int group) {
+        boolean isEveryone = group == groups;
+        byte[] name = RefusedListeners.keyOfGroup(keyIndex, isEveryone ? List.of() : List.of(Integer.toString(group)));
+        long[] series = trial.notesOfGroups(isEveryone ? 0 : group, isEveryone ? groups : group + 1, scale);
+        publisher.publishSeries(name, 0, name.length, 0, MINUTES - 1, series);
+        return series;
     }
 
     private long notesAt(int minute) {
@@ -254,9 +272,13 @@ public final class Releases {
     }
 
     private Estimator estimatorFor(int groupOfKey) {
+        return estimatorOf(talliedGroupOf(groupOfKey)).atPrice(priceStep);
+    }
+
+    /** The number of groups stands for everyone. */
+    private int talliedGroupOf(int groupOfKey) {
         Parameters parameters = calibration.parameters();
-        return estimatorOf(parameters.estimation().groups(parameters.keys().get(keyIndex)) ? groupOfKey : groups)
-                .atPrice(priceStep);
+        return parameters.estimation().groups(parameters.keys().get(keyIndex)) ? groupOfKey : groups;
     }
 
     private Estimator estimatorOf(int group) {

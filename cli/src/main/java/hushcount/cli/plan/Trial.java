@@ -49,6 +49,7 @@ public final class Trial implements Bounding {
             new AtomicLongArray(RiseChooser.keys().size() * MINUTES);
 
     private final Notes notes = new Notes();
+    private final Notes notesOfGroups = new Notes();
 
     /** The seed decides the noise. */
     public Trial(Parameters parameters, Population population, long seed) {
@@ -158,6 +159,7 @@ public final class Trial implements Bounding {
             if (due != 0) {
                 admission.note(due);
                 notes.add(diary.key(event), minute);
+                notesOfGroups.add(population.groupOf(diary.key(event)), minute);
             }
             for (CountedPlays plays : exact) {
                 plays.note(event, countedKeys);
@@ -286,6 +288,17 @@ public final class Trial implements Bounding {
     /** The exact running number of a key's refused listeners. */
     long[] notes(long key, double scale) {
         long[] counts = notes.byMinute(key);
+        Simulation.accumulate(counts, scale);
+        return counts;
+    }
+
+    /** The same over the groups from {@code first} up to {@code end}. */
+    long[] notesOfGroups(int first, int end, double scale) {
+        long[] counts = new long[MINUTES];
+        for (int group = first; group < end; group++) {
+            long[] own = notesOfGroups.byMinute(group);
+            Arrays.setAll(counts, minute -> counts[minute] + own[minute]);
+        }
         Simulation.accumulate(counts, scale);
         return counts;
     }

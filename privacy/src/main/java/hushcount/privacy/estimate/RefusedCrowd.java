@@ -1,12 +1,13 @@
 package hushcount.privacy.estimate;
 
+import java.util.function.IntToDoubleFunction;
+import java.util.function.IntToLongFunction;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.Publishing;
 import hushcount.privacy.RefusedListeners;
 import hushcount.privacy.Tree;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -32,6 +33,16 @@ public final class RefusedCrowd {
 
     private static final int DAY_START = -1;
 
+    /** A key may have so many times its group's notes for each counted event by chance of taste. One in a hundred has 1.3 times. */
+    private static final double MOST_TIMES_USUAL = 3;
+
+    /**
+     * What is published of one key's refused listeners, by minute.
+     *
+     * @param usualRate as {@link #usualRate}. It is asked only for a key with a crowd's notes.
+     */
+    public record Notes(IntToLongFunction ofKey, IntToDoubleFunction usualRate) {}
+
     private record Period(int since, int minute) {}
 
     private final Calibration calibration;
@@ -56,9 +67,19 @@ public final class RefusedCrowd {
         return (minute + 1) / Tree.ANCHOR_SPAN * Tree.ANCHOR_SPAN - 1;
     }
 
-    /** A running total. The notes are the published values of the key's reserved one, by minute. */
-    public Estimate total(Estimate estimate, long count, int minute, IntToLongFunction notes) {
-        return refutes(refusedBy(minute, notes), () -> estimate, count) ? estimate.withoutUpperEnd() : estimate;
+    /**
+     * The most notes that a group has had for each counted event so far. It is infinite if the tallies cannot tell.
+     *
+     * @param notes the published value of the group's reserved key
+     */
+    public double usualRate(Estimator group, long notes, int minute) {
+        double noise = calibration.stddev(RefusedListeners.indexOfGroups(RefusedListeners.ownerOf(index)), minute);
+        double most = (double) Math.max(0, notes) + CAUTION * noise;
+        return group.countedEvents(minute).stream().map(counted -> most / counted).findAny().orElse(Double.POSITIVE_INFINITY);
+    }
+
+    public Estimate total(Estimate estimate, long count, int minute, Notes notes) {
+        return refutesTotal(() -> estimate, count, minute, notes) ? estimate.withoutUpperEnd() : estimate;
     }
 
     /**
@@ -72,32 +93,40 @@ public final class RefusedCrowd {
             long count,
             int since,
             int minute,
-            IntToLongFunction notes) {
-        return refutes(refusedIn(since, minute, notes), () -> estimate, count - before)
-                        || refutes(refusedBy(minute, notes), total, count)
+            Notes notes) {
+        // The day's usual rate says little of a period's, in which many listeners may run out of points at once.
+        return refutes(refusedIn(since, minute, notes), estimate, count - before, Double.POSITIVE_INFINITY)
+                        || refutesTotal(total, count, minute, notes)
                 ? estimate.withoutUpperEnd()
                 : estimate;
     }
 
-    private boolean refutes(double refused, Supplier<Estimate> estimated, long count) {
-        if (refused <= 0) {
-            return false;
-        }
-        Estimate estimate = estimated.get();
-        double unexplained = refused - (double) Math.max(0, estimate.value() - count);
-        double mayHaveLost = Math.max(unexplained, Math.min(MOST_UNSEEN, unexplained * MOST_LOST_EACH / stride));
-        return mayHaveLost > (double) (estimate.high() - estimate.value());
+    private boolean refutesTotal(Supplier<Estimate> total, long count, int minute, Notes notes) {
+        double refused = refusedBy(minute, notes);
+        return refused > 0
+                && refutes(
+                        refused,
+                        total.get(),
+                        count,
+                        MOST_TIMES_USUAL * stride * notes.usualRate.applyAsDouble(minute) * (double) Math.max(1, count));
     }
 
-    private double refusedBy(int minute, IntToLongFunction notes) {
+    /** Most refusals are heavy listeners', who are noted only once. So an ordinary key's notes show at most {@code usual} of them. */
+    private boolean refutes(double refused, Estimate estimate, long count, double usual) {
+        double unexplained = refused - Math.min(usual, (double) Math.max(0, estimate.value() - count));
+        double mayHaveLost = Math.max(unexplained, Math.min(MOST_UNSEEN, unexplained * MOST_LOST_EACH / stride));
+        return unexplained > 0 && mayHaveLost > (double) (estimate.high() - estimate.value());
+    }
+
+    private double refusedBy(int minute, Notes notes) {
         int anchor = lastAnchor(minute);
         boolean hasAnchor = anchor >= 0 && calibration.publishing(index) == Publishing.MINUTELY;
         return Math.max(refusedIn(DAY_START, minute, notes), hasAnchor ? refusedIn(DAY_START, anchor, notes) : 0);
     }
 
     /** The fewest refused events that would explain a period's notes. */
-    private double refusedIn(int since, int minute, IntToLongFunction notes) {
-        double noted = (double) (notes.applyAsLong(minute) - (since == DAY_START ? 0 : notes.applyAsLong(since)));
+    private double refusedIn(int since, int minute, Notes notes) {
+        double noted = (double) (notes.ofKey.applyAsLong(minute) - (since == DAY_START ? 0 : notes.ofKey.applyAsLong(since)));
         double noise = stddevs.computeIfAbsent(new Period(since, minute), this::stddevOf);
         return noted <= CLEAR_OF_NOISE * noise ? 0 : stride * (noted - CAUTION * Math.sqrt(noise * noise + noted));
     }

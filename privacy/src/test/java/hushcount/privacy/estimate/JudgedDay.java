@@ -108,10 +108,8 @@ final class JudgedDay {
     private Figure figure(Estimator estimator, int key, int since, int minute) {
         long[] events = SimulatedDay.running(raw[key], 1);
         long[] counts = published(Fixtures.key(key), counted[key]);
-        long[] notes = RefusedListeners.areNotedFor(calibration.parameters(), 0)
-                ? published(RefusedListeners.keyOf(Fixtures.key(key)), noted[key])
-                : null;
         RefusedCrowd crowd = new RefusedCrowd(calibration, 0);
+        RefusedCrowd.Notes notes = RefusedListeners.areNotedFor(calibration.parameters(), 0) ? notesOf(key, crowd, estimator) : null;
         Waypoints waypoints =
                 Waypoints.of(Estimators.waypointMinutes(calibration.versions(), minute), at -> counts[at]);
         Estimate total = estimator.total(minute, waypoints, counts[minute]);
@@ -119,7 +117,7 @@ final class JudgedDay {
             return new Figure(
                     events[minute],
                     Interval.ofRow(counts[minute], calibration.stddev(0, minute)),
-                    notes == null ? total : crowd.total(total, counts[minute], minute, at -> notes[at]));
+                    notes == null ? total : crowd.total(total, counts[minute], minute, notes));
         }
         Estimate change = estimator.change(since, minute, counts[since], waypoints, counts[minute]);
         return new Figure(
@@ -128,7 +126,13 @@ final class JudgedDay {
                 notes == null
                         ? change
                         : crowd.change(
-                                change, () -> total, counts[since], counts[minute], since, minute, at -> notes[at]));
+                                change, () -> total, counts[since], counts[minute], since, minute, notes));
+    }
+
+    private RefusedCrowd.Notes notesOf(int key, RefusedCrowd crowd, Estimator estimator) {
+        long[] ofKey = published(RefusedListeners.keyOf(Fixtures.key(key)), noted[key]);
+        long[] ofAll = published(RefusedListeners.keyOfGroup(0, List.of()), additions.noted);
+        return new RefusedCrowd.Notes(at -> ofKey[at], at -> crowd.usualRate(estimator, ofAll[at], at));
     }
 
     private long[] published(byte[] key, long[] byMinute) {

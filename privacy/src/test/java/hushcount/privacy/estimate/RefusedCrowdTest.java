@@ -36,6 +36,14 @@ class RefusedCrowdTest {
                         trackOf(fans, plays, ordinaryShare, draw).at(LAST)));
     }
 
+    /** The estimate adds back more of these plays than the fans' notes stand for, so only the region's own notes show the fans. */
+    @Test
+    void soHasItAmongListenersWhoLoseMuch() {
+        SimulatedDay heavy = new SimulatedDay(DAY, 300, 1e6, 1000, 0, 0, 0);
+
+        assertHoldsOrEnds(new SimulatedDay(DAY, 1, 1, 1, 0, 1000, 100).loopedAmong(heavy, 0.0003).at(LAST));
+    }
+
     /** All were noted long before, and nothing of theirs counts any more. */
     @Test
     void soHasALaterHourOfIt() {

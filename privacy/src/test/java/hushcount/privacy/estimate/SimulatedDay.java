@@ -44,6 +44,8 @@ public final class SimulatedDay {
     private final long[] raw;
     private final long[] counts;
     private Estimator estimator;
+    /** Those of which {@link #estimator} reads the tallies. */
+    private List<SimulatedDay> group = List.of(this);
 
     /** When listeners play, in minutes of the day. */
     record Hours(int start, int pauseStart, int pauseEnd, int end) {
@@ -194,8 +196,8 @@ public final class SimulatedDay {
                 (position, minute) -> activity[levels.get(position)][minute]);
     }
 
-    private Estimator.Published tallies(List<String> group, List<SimulatedDay> audiences) {
-        long[][] tiers = published(Tallies.keys(calibration.parameters(), 0, group), audiences, added -> added.tallies);
+    private Estimator.Published tallies(List<String> values, List<SimulatedDay> audiences) {
+        long[][] tiers = published(Tallies.keys(calibration.parameters(), 0, values), audiences, added -> added.tallies);
         return (tier, minute) -> tiers[tier][minute];
     }
 
@@ -212,6 +214,10 @@ public final class SimulatedDay {
         return values;
     }
 
+    private long notesOfGroup(int minute) {
+        return published(List.of(RefusedListeners.keyOfGroup(0, List.of())), group, added -> new long[][] {added.noted})[0][minute];
+    }
+
     static long[] running(long[] byMinute, double scale) {
         long[] totals = byMinute.clone();
         Arrays.parallelPrefix(totals, Long::sum);
@@ -222,7 +228,8 @@ public final class SimulatedDay {
 
     /** From now on, the tallies hold that audience's events too. */
     SimulatedDay joinedBy(SimulatedDay others) {
-        estimator = everyones(List.of(this, others));
+        group = List.of(this, others);
+        estimator = everyones(group);
         return this;
     }
 
@@ -270,7 +277,11 @@ public final class SimulatedDay {
         Reading at(int minute) {
             Estimate total = estimator.total(minute, waypoints(minute, values), values[minute]);
             return new Reading(
-                    raws[minute], notes == null ? total : crowd.total(total, values[minute], minute, at -> notes[at]));
+                    raws[minute], notes == null ? total : crowd.total(total, values[minute], minute, notes()));
+        }
+
+        private RefusedCrowd.Notes notes() {
+            return new RefusedCrowd.Notes(at -> notes[at], at -> crowd.usualRate(estimator, notesOfGroup(at), at));
         }
 
         Reading between(int since, int minute) {
@@ -286,7 +297,7 @@ public final class SimulatedDay {
                                     values[minute],
                                     since,
                                     minute,
-                                    at -> notes[at]));
+notes()));
         }
     }
 

@@ -37,7 +37,7 @@ final class RecentTallies {
                 && keys.size() <= MOST_TALLIES
                 && keys.stream()
                         .map(key -> KeyCodec.keyIndex(key, 0))
-                        .allMatch(keyIndex -> Tallies.isTally(keyIndex) && !RefusedListeners.isIndex(keyIndex));
+                        .allMatch(keyIndex -> Tallies.isTally(keyIndex) && !RefusedListeners.isOfOneKey(keyIndex));
     }
 
     /** Empty unless all are known. */

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An effect <i>owes</i> a row for each key on which it counted, and for each of its {@linkplain SampleAudit samples}. It
  * also <i>allows</i> one row for each tier that its points spent alone decide, and one for a delay class. An effect does not say
- * which group, delay class or preference its event has. Those are left unchecked, as are the fields of a note's row, since no choice of them raises a listener's norm.
+ * which group, delay class or preference its event has. Those are left unchecked, as are the fields of a note's two rows, since no choice of them raises a listener's norm.
  */
 final class RowMatch {
     // The bits of the rows that are owed. Those of the keys come first, by key index.
@@ -88,7 +88,7 @@ final class RowMatch {
                     && effect.isOfKey(keyIndex, fields.hash(rows, start, hash))
                     && effect.isChargedAt(keyIndex, minuteOfDay, dueStep(keyIndex, start, end));
         } else if (RefusedListeners.isIndex(keyIndex)) {
-            matches = takeOwed(FIRST_NOTE + RefusedListeners.ownerOf(keyIndex)) && isOfEffect(minuteOfDay);
+            matches = takeOwed(FIRST_NOTE + keyIndex - RefusedListeners.indexOf(0)) && isOfEffect(minuteOfDay);
         } else {
             totalStart = start;
             totalEnd = end;
@@ -192,6 +192,7 @@ final class RowMatch {
         return (long) samples.talliesByCapacity(sampled) << FIRST_TALLY
                 | (SampleAudit.samplesDelay(sampled) ? 1L << DELAY_SAMPLE : 0)
                 | (long) samples.levelsReached(sampled, effect.capState(0)) << FIRST_LEVEL
-                | (long) SampleAudit.notes(sampled) << FIRST_NOTE;
+                | (long) SampleAudit.notes(sampled) << FIRST_NOTE
+                | (long) SampleAudit.notes(sampled) << (FIRST_NOTE + Parameters.MAX_KEYS);
     }
 }

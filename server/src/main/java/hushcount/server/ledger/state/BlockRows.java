@@ -137,9 +137,16 @@ public final class BlockRows implements Admission.Sink {
     }
 
     /** Adds an event's rows among the {@link RefusedListeners}, for the keys with these bits. */
-    public void addNotes(int minute, int noted, int keyBits) {
+    public void addNotes(CompiledDayRules book, int minute, int noted, int keyBits) {
         for (int left = keyBits; left != 0; left &= left - 1) {
-            add(minute, hashed(RefusedListeners.keyOf(keys.copyOf(Integer.numberOfTrailingZeros(left), noted))));
+            int key = Integer.numberOfTrailingZeros(left);
+            add(minute, hashed(RefusedListeners.keyOf(keys.copyOf(key, noted))));
+            HashedKey ofEveryone = hashed(RefusedListeners.keyOfGroup(key, List.of()));
+            if (book.hasGroups(key)) {
+                addForGroup(book, minute, noted, RefusedListeners.indexOfGroups(key), ofEveryone.bytes());
+            } else {
+                add(minute, ofEveryone);
+            }
         }
     }
 

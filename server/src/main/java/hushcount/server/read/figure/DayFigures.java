@@ -1,5 +1,6 @@
 package hushcount.server.read.figure;
 
+import hushcount.privacy.estimate.RefusedCrowd;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Interval;
 import hushcount.privacy.KeptShare;
@@ -72,7 +73,7 @@ public final class DayFigures {
                 .<@Nullable Group>map(group -> group == null ? null : distinct.computeIfAbsent(group, first -> first))
                 .toList();
         estimators = lookUp.estimators(release, List.copyOf(distinct.keySet()), minutes);
-        notes = new DayNotes(lookUp, release, keys, minutes);
+        notes = new DayNotes(lookUp, release, keys, minutes, this::usualRateOfNotes);
     }
 
     private @Nullable Group groupOf(byte[] key, PreferredKeys.Filter preferences) {
@@ -163,6 +164,13 @@ public final class DayFigures {
                         published,
                         AlbumListening.mostRatio(release.parameters(), keyIndexOf(key)),
                         release.parameters().versions().allowsForHeavierDays() ? growth.getAsDouble() : 1);
+    }
+
+    /** A daily rollup has no tallies to tell it. */
+    private double usualRateOfNotes(int key, RefusedCrowd crowd, int minuteOfDay) {
+        return release.parameters().hasTallies(keyIndexOf(key))
+                ? estimators.usualRateOfNotes(Objects.requireNonNull(groups.get(key)), crowd, minuteOfDay)
+                : Double.POSITIVE_INFINITY;
     }
 
     private int keyIndexOf(int key) {

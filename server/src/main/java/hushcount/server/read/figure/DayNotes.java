@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +20,12 @@ final class DayNotes {
     /** A key's values at up to four minutes, with the objects that hold them. */
     private static final long BYTES_PER_KEY = 90;
 
+    /** As {@link RefusedCrowd#usualRate}, for a key's group. */
+    interface UsualRates {
+        double of(int key, RefusedCrowd crowd, int minuteOfDay);
+    }
+
+    private final UsualRates usualRates;
     private final int midnight;
     /** By key index, and null for one without notes. */
     private final @Nullable RefusedCrowd[] crowds;
@@ -30,7 +35,8 @@ final class DayNotes {
     private final Fetch notes;
 
     /** @param minutes those at which totals and changes start and end */
-    DayNotes(SteadyLookUp lookUp, Release release, List<byte[]> keys, int[] minutes) {
+    DayNotes(SteadyLookUp lookUp, Release release, List<byte[]> keys, int[] minutes, UsualRates usualRates) {
+        this.usualRates = usualRates;
         midnight = Minutes.firstOf(Minutes.day(release.minute()));
         Parameters parameters = release.parameters();
         crowds = new RefusedCrowd[parameters.keys().size()];
@@ -62,7 +68,7 @@ final class DayNotes {
 
     Estimate total(int key, int keyIndex, Estimate estimate, long count, int minute) {
         RefusedCrowd crowd = crowds[keyIndex];
-        return crowd == null ? estimate : crowd.total(estimate, count, minute - midnight, notesOf(key));
+        return crowd == null ? estimate : crowd.total(estimate, count, minute - midnight, notesOf(key, crowd));
     }
 
     Estimate change(
@@ -77,11 +83,13 @@ final class DayNotes {
         RefusedCrowd crowd = crowds[keyIndex];
         return crowd == null
                 ? estimate
-                : crowd.change(estimate, total, before, count, since - midnight, minute - midnight, notesOf(key));
+                : crowd.change(estimate, total, before, count, since - midnight, minute - midnight, notesOf(key, crowd));
     }
 
     /** Nothing was counted before the cluster's first minute. */
-    private IntToLongFunction notesOf(int key) {
-        return minute -> Objects.requireNonNullElse(notes.count(positions[key], midnight + minute), 0L);
+    private RefusedCrowd.Notes notesOf(int key, RefusedCrowd crowd) {
+        return new RefusedCrowd.Notes(
+                minute -> Objects.requireNonNullElse(notes.count(positions[key], midnight + minute), 0L),
+                minute -> usualRates.of(key, crowd, minute));
     }
 }

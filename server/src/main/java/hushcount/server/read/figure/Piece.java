@@ -37,7 +37,7 @@ record Piece(Release day, int[] minutes, int from, int to, int askedKeys, long h
     /** A key's refused listeners are a second key, which is read at each minute and at the anchor before it. */
     private static final int BYTES_PER_NOTE_MINUTE = 20;
 
-    private static final int TALLIES_PER_GROUP = 6;
+    private static final int TALLIES_PER_GROUP = 7;
     /** A group's tallies at eight minutes, and all that its estimator works out from them. */
     private static final int BYTES_PER_GROUP_MINUTE = 3000;
 

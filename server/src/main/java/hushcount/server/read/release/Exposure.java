@@ -71,7 +71,7 @@ public record Exposure(int keys, List<Integer> days) {
                         .sum();
     }
 
-    /** Each key is read with its refused listeners, among whom she is noted once for each kind of key. */
+    /** Each key is read with its refused listeners, among whom she is noted once for each kind of key. A group's are read like its tallies. */
     private static int notesOfOneListener(Parameters day) {
         return (int) IntStream.range(0, day.keys().size()).filter(key -> RefusedListeners.areNotedFor(day, key)).count();
     }

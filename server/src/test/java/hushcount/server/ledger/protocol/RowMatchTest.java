@@ -106,7 +106,7 @@ class RowMatchTest implements Request.Reply {
                         new ReservedKey.Level(3),
                         ReservedKey.Delay.WHOLE_SAMPLE,
                         ReservedKey.Delay.CLASS);
-        assertThat(rows.stream().map(row -> KeyCodec.keyIndex(row.key, 0)).filter(RefusedListeners::isIndex))
+        assertThat(rows.stream().map(row -> KeyCodec.keyIndex(row.key, 0)).filter(RefusedListeners::isOfOneKey))
                 .as("each listener's note on each kind of key")
                 .containsExactlyInAnyOrder(
                         RefusedListeners.indexOf(0),
@@ -147,6 +147,7 @@ class RowMatchTest implements Request.Reply {
                 tally(0, 0),
                 tally(0, 1),
                 tally(1, 0),
+                List.of(new Row(NOON, RefusedListeners.keyOfGroup(0, GROUP))),
                 List.of(new Row(NOON, RefusedListeners.keyOf(KeyCodec.encode(0, List.of("t3", "US"))))),
                 List.of(new Row(NOON, Activity.keys().getFirst())),
                 List.of(new Row(NOON, Delays.sampleKey(EVERYONE)), new Row(NOON, Delays.sampleKey(GROUP))),
