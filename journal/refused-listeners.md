@@ -23,10 +23,10 @@ A note is an effect of its own, right after the event's other effect, if it has 
 **In a read,** every key's twin is looked up with it. `RefusedCrowd` then takes the upper end from an estimate if all of this holds:
 
 1. The notes are over 5 standard deviations of their noise. A false alarm takes a whole sum's upper end, and a sum may have 100,000 keys.
-2. The notes, less 2.5 standard deviations of noise and draw, times s, are more refusals than the estimate has added back. For a total it is enough that they are over three times the group's notes for as many counted events.
+2. The notes, less 2.5 standard deviations of noise and draw, times s, are more refusals than the estimate has added back, with a quarter of its reach above. For a total it is enough that they are over three times the group's notes for as many counted events.
 3. The interval has no room for the rest, if each such listener lost 100 events. Past a million events they are taken at face value, since the tallies show a crowd of that size.
 
-A change is tested by its own notes, and also loses its upper end with the total at its end: fans who were noted in the morning are not noted again in the evening.
+A sum carries its keys' notes, their noise and what is usual for them, and is tested in the same way as a whole ([A3542](bugs/A3542.md)). A change is tested by its own notes, and also loses its upper end with the total at its end: fans who were noted in the morning are not noted again in the evening.
 The estimate becomes `unbounded`, which every sum, ratio and movement already carries on, in HTTP, the commands, reports and SQL.
 
 ## The step in the proof

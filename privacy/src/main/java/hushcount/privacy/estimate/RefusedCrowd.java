@@ -1,5 +1,7 @@
 package hushcount.privacy.estimate;
 
+import java.util.OptionalDouble;
+import java.util.List;
 import java.util.function.IntToDoubleFunction;
 import java.util.function.IntToLongFunction;
 import hushcount.privacy.Calibration;
@@ -19,17 +21,8 @@ import java.util.stream.IntStream;
  * <p>It reads published values only, so it costs no privacy. Minutes are minutes of the day. One per thread.
  */
 public final class RefusedCrowd {
-    /** In standard deviations. One false alarm takes a whole sum's upper end, and a sum may have 100,000 keys. */
-    private static final double CLEAR_OF_NOISE = 5;
-
-    /** So many standard deviations, of the noise and of the draw, are taken off the notes. */
-    private static final double CAUTION = 2.5;
-
-    /** A listener is noted only once. So each of such a crowd may have lost this many events, or a stride if that is more. */
-    private static final double MOST_LOST_EACH = 100;
-
-    /** A crowd that has lost more events than this shows in the tallies, which widen the intervals of its region's large keys. */
-    private static final double MOST_UNSEEN = 1e6;
+    /** What an estimate adds back is itself measured, so notes may pass it by this part of the interval's reach above. */
+    private static final double DOUBT_OF_ADDED = 0.25;
 
     private static final int DAY_START = -1;
 
@@ -39,11 +32,11 @@ public final class RefusedCrowd {
     /**
      * What is published of one key's refused listeners, by minute.
      *
-     * @param usualRate as {@link #usualRate}. It is asked only for a key with a crowd's notes.
+     * @param usualRate as {@link #usualRate}
      */
     public record Notes(IntToLongFunction ofKey, IntToDoubleFunction usualRate) {}
 
-    private record Period(int since, int minute) {}
+    private record Period(int index, int since, int minute) {}
 
     private final Calibration calibration;
     private final int index;
@@ -73,13 +66,28 @@ public final class RefusedCrowd {
      * @param notes the published value of the group's reserved key
      */
     public double usualRate(Estimator group, long notes, int minute) {
-        double noise = calibration.stddev(RefusedListeners.indexOfGroups(RefusedListeners.ownerOf(index)), minute);
-        double most = (double) Math.max(0, notes) + CAUTION * noise;
-        return group.countedEvents(minute).stream().map(counted -> most / counted).findAny().orElse(Double.POSITIVE_INFINITY);
+        double noise = stddev(new Period(RefusedListeners.indexOfGroups(RefusedListeners.ownerOf(index)), DAY_START, minute));
+        OptionalDouble counted = group.countedEvents(minute);
+        return counted.isEmpty()
+                ? Double.POSITIVE_INFINITY
+                : ((double) Math.max(0, notes) + NotedRefusals.CAUTION * noise) / counted.getAsDouble();
     }
 
     public Estimate total(Estimate estimate, long count, int minute, Notes notes) {
-        return refutesTotal(() -> estimate, count, minute, notes) ? estimate.withoutUpperEnd() : estimate;
+        List<NotedRefusals> readings = readingsOfTotal(estimate, count, minute, notes);
+        return estimate.with(readings.getFirst(), readings.stream().anyMatch(each -> each.refute(estimate)));
+    }
+
+    /** The quietest comes first. */
+    private List<NotedRefusals> readingsOfTotal(Estimate estimate, long count, int minute, Notes notes) {
+        // Most refusals are heavy listeners', who are noted only once. So an ordinary key's notes show few of them.
+        double ofGroup = MOST_TIMES_USUAL * stride * notes.usualRate.applyAsDouble(minute) * (double) Math.max(1, count);
+        double usual = Math.min(ofGroup, addedBack(estimate, count));
+        return minutesWithNotes(minute).mapToObj(at -> notedIn(DAY_START, at, notes, usual)).toList();
+    }
+
+    private IntStream minutesWithNotes(int minute) {
+        return calibration.publishing(index) == Publishing.MINUTELY ? minutesFor(minute) : IntStream.of(minute);
     }
 
     /**
@@ -87,53 +95,32 @@ public final class RefusedCrowd {
      * if the total at its end does.
      */
     public Estimate change(
-            Estimate estimate,
-            Supplier<Estimate> total,
-            long before,
-            long count,
-            int since,
-            int minute,
-            Notes notes) {
+            Estimate estimate, Supplier<Estimate> total, long before, long count, int since, int minute, Notes notes) {
         // The day's usual rate says little of a period's, in which many listeners may run out of points at once.
-        return refutes(refusedIn(since, minute, notes), estimate, count - before, Double.POSITIVE_INFINITY)
-                        || refutesTotal(total, count, minute, notes)
-                ? estimate.withoutUpperEnd()
-                : estimate;
+        NotedRefusals own = notedIn(since, minute, notes, addedBack(estimate, count - before));
+        boolean mayHaveCrowd = minutesWithNotes(minute)                .anyMatch(at -> notedIn(DAY_START, at, notes, 0).areClear());
+        return estimate.with(own, own.refute(estimate) || (mayHaveCrowd && refutesTotal(total.get(), count, minute, notes)));
     }
 
-    private boolean refutesTotal(Supplier<Estimate> total, long count, int minute, Notes notes) {
-        double refused = refusedBy(minute, notes);
-        return refused > 0
-                && refutes(
-                        refused,
-                        total.get(),
-                        count,
-                        MOST_TIMES_USUAL * stride * notes.usualRate.applyAsDouble(minute) * (double) Math.max(1, count));
+    private boolean refutesTotal(Estimate total, long count, int minute, Notes notes) {
+        return readingsOfTotal(total, count, minute, notes).stream().anyMatch(each -> each.refute(total));
     }
 
-    /** Most refusals are heavy listeners', who are noted only once. So an ordinary key's notes show at most {@code usual} of them. */
-    private boolean refutes(double refused, Estimate estimate, long count, double usual) {
-        double unexplained = refused - Math.min(usual, (double) Math.max(0, estimate.value() - count));
-        double mayHaveLost = Math.max(unexplained, Math.min(MOST_UNSEEN, unexplained * MOST_LOST_EACH / stride));
-        return unexplained > 0 && mayHaveLost > (double) (estimate.high() - estimate.value());
+    private static double addedBack(Estimate estimate, long count) {
+        return (double) Math.max(0, estimate.value() - count) + DOUBT_OF_ADDED * (double) Math.max(0, estimate.high() - estimate.value());
     }
 
-    private double refusedBy(int minute, Notes notes) {
-        int anchor = lastAnchor(minute);
-        boolean hasAnchor = anchor >= 0 && calibration.publishing(index) == Publishing.MINUTELY;
-        return Math.max(refusedIn(DAY_START, minute, notes), hasAnchor ? refusedIn(DAY_START, anchor, notes) : 0);
+    private NotedRefusals notedIn(int since, int minute, Notes notes, double usual) {
+        long noted = notes.ofKey.applyAsLong(minute) - (since == DAY_START ? 0 : notes.ofKey.applyAsLong(since));
+        double noise = stride * stddev(new Period(index, since, minute));
+        return new NotedRefusals((float) (stride * noted), (float) (noise * noise), (float) usual, (float) stride);
     }
 
-    /** The fewest refused events that would explain a period's notes. */
-    private double refusedIn(int since, int minute, Notes notes) {
-        double noted = (double) (notes.ofKey.applyAsLong(minute) - (since == DAY_START ? 0 : notes.ofKey.applyAsLong(since)));
-        double noise = stddevs.computeIfAbsent(new Period(since, minute), this::stddevOf);
-        return noted <= CLEAR_OF_NOISE * noise ? 0 : stride * (noted - CAUTION * Math.sqrt(noise * noise + noted));
-    }
-
-    private double stddevOf(Period period) {
-        return period.since == DAY_START
-                ? calibration.stddev(index, period.minute)
-                : calibration.stddevOfChange(index, period.since, period.minute);
+    private double stddev(Period period) {
+        return stddevs.computeIfAbsent(
+                period,
+                _ -> period.since == DAY_START
+                        ? calibration.stddev(period.index, period.minute)
+                        : calibration.stddevOfChange(period.index, period.since, period.minute));
     }
 }

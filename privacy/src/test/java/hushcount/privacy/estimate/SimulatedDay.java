@@ -1,5 +1,7 @@
 package hushcount.privacy.estimate;
 
+import java.util.HashMap;
+import java.util.Map;
 import static hushcount.privacy.Tree.MINUTES;
 
 import hushcount.privacy.Activity;
@@ -46,6 +48,8 @@ public final class SimulatedDay {
     private Estimator estimator;
     /** Those of which {@link #estimator} reads the tallies. */
     private List<SimulatedDay> group = List.of(this);
+
+    private final Map<List<SimulatedDay>, long[]> notesByGroup = new HashMap<>();
 
     /** When listeners play, in minutes of the day. */
     record Hours(int start, int pauseStart, int pauseEnd, int end) {
@@ -215,7 +219,8 @@ public final class SimulatedDay {
     }
 
     private long notesOfGroup(int minute) {
-        return published(List.of(RefusedListeners.keyOfGroup(0, List.of())), group, added -> new long[][] {added.noted})[0][minute];
+        return notesByGroup.computeIfAbsent(
+                group, _ -> published(List.of(RefusedListeners.keyOfGroup(0, List.of())), group, added -> new long[][] {added.noted})[0])[minute];
     }
 
     static long[] running(long[] byMinute, double scale) {

@@ -1,5 +1,6 @@
 package hushcount.privacy.estimate;
 
+import hushcount.privacy.adaptive.CapChooser;
 import java.util.stream.IntStream;
 import hushcount.privacy.RuleVersions;
 import static hushcount.privacy.Tree.MINUTES;
@@ -15,7 +16,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
-/** Keys whose listeners play far less, or far more, than their region's. The days are seeded, and have no noise. */
+/** Keys whose listeners play far less, or far more, than their region's. The days are seeded, and most have no noise. */
 class UnusualAudiencesTest {
     private static final Parameters EXACT = Parameters.DEFAULT.withEpsilon(Parameters.EXACT_EPSILON);
     private static final int TRACKS = 12;
@@ -60,6 +61,24 @@ class UnusualAudiencesTest {
                         random.ints(5, 0, MINUTES).forEach(minute -> plays.add(new Play(minute, 0)))))
                 .filter(judged -> judged.figures(-1, MINUTES - 1).getFirst().misses())
                 .count();
+    }
+
+    /** With the default noise. Each fan is noted on one of its tracks, and on none are they clear of the noise. */
+    @Test
+    void theSumOfAnAlbumThatFansRepeatHasNoUpperEnd() {
+        Calibration day = Calibration.of(CapChooser.firstDay(Parameters.DEFAULT));
+        JudgedDay judged = new JudgedDay(day, 2 * TRACKS, 1).with(100_000, (random, plays) -> {
+            listen(random, plays, 60, 0.003);
+            plays.replaceAll(play -> play.key() == JudgedDay.OTHER ? play : new Play(play.minute(), TRACKS + play.key()));
+        }).with(2000, (random, plays) -> {
+            int start = random.nextInt(1000);
+            IntStream.range(0, 10 * TRACKS).forEach(play -> plays.add(new Play(start + 3 * play, play % TRACKS)));
+        });
+        List<Estimate> tracks = judged.figures(-1, MINUTES - 1).stream().map(Figure::estimate).toList();
+
+        assertThat(tracks.subList(0, TRACKS).stream().filter(Estimate::saturated)).hasSizeLessThan(2);
+        assertThat(tracks.subList(0, TRACKS).stream().filter(track -> !track.saturated()).reduce(Estimate.ZERO, Estimate::plus).saturated()).isTrue();
+        assertThat(tracks.subList(TRACKS, 2 * TRACKS).stream().reduce(Estimate.ZERO, Estimate::plus).saturated()).as("another album's").isFalse();
     }
 
     private static void listen(SplittableRandom random, List<Play> plays, double meanEvents, double shareOfTracks) {
