@@ -1,5 +1,7 @@
 package hushcount.privacy.estimate;
 
+import hushcount.privacy.Estimation;
+import hushcount.privacy.Lookups;
 import hushcount.privacy.adaptive.CapChooser;
 import java.util.stream.IntStream;
 import hushcount.privacy.RuleVersions;
@@ -46,19 +48,23 @@ class UnusualAudiencesTest {
                 }));
     }
 
-    /** The tallies sample one refusal in 16, so they often show only half of these 60. */
+    /** The tallies sample one refusal in 16, so they often show few of these 40. */
     @Test
-    void aKeyThatHasAllOfAFewRefusalsStaysInItsInterval() {
-        assertThat(missesOfFewRefusals(new RuleVersions(3, 6))).isGreaterThan(10);
-        assertThat(missesOfFewRefusals(RuleVersions.NEWEST)).isLessThanOrEqualTo(5);
+    void anArtistWhoHasAllOfAFewRefusalsMostlyStaysInHerInterval() {
+        assertThat(missesOfFewRefusals(new RuleVersions(3, 6))).isGreaterThan(40);
+        assertThat(missesOfFewRefusals(RuleVersions.NEWEST)).isLessThan(10);
     }
 
     /** Of 100 days. */
     private static long missesOfFewRefusals(RuleVersions versions) {
-        Calibration day = Calibration.of(EXACT.withCaps(new Caps(120, 4, 0)), versions);
+        List<String> key = List.of("artist");
+        Parameters byArtist = Parameters.of(EXACT.epsilon(), EXACT.delta(), Lookups.ANY, new Caps(120, 4, 0), key, List.of())
+                .withEstimation(Estimation.withDefaults(null, null, key));
+        Calibration day = Calibration.of(byArtist, versions);
         return IntStream.range(0, 100)
-                .mapToObj(seed -> new JudgedDay(day, 1, seed).with(60, (random, plays) ->
-                        random.ints(5, 0, MINUTES).forEach(minute -> plays.add(new Play(minute, 0)))))
+                .mapToObj(seed -> new JudgedDay(day, 1, seed)
+                        .with(2000, (random, plays) -> plays.add(new Play(random.nextInt(MINUTES), JudgedDay.OTHER)))
+                        .with(10, (random, plays) -> random.ints(8, 0, MINUTES).forEach(minute -> plays.add(new Play(minute, 0)))))
                 .filter(judged -> judged.figures(-1, MINUTES - 1).getFirst().misses())
                 .count();
     }
