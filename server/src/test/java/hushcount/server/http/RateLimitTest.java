@@ -1,5 +1,8 @@
 package hushcount.server.http;
 
+import hushcount.privacy.Estimation;
+import hushcount.privacy.Caps;
+import hushcount.privacy.Lookups;
 import hushcount.privacy.Parameters;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -47,7 +50,8 @@ class RateLimitTest extends WithStagedNode {
 
     @Test
     void aKeyThatIsReadWithItsRefusedListenersIsChargedForThemToo() throws Exception {
-        restart(Parameters.DEFAULT, true);
+        List<String> key = List.of("track");
+        restart(Parameters.of(2, 1e-9, Lookups.ANY, Caps.DEFAULT, key, List.of()).withEstimation(Estimation.withDefaults(null, null, key)), true);
 
         assertThat(keysOfEachKindOfLookUp()).containsExactly(2, 2, 3, 3, 3);
     }
