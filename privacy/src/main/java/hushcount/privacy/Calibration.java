@@ -280,7 +280,9 @@ public record Calibration(
             return scales.getLast();
         }
         if (RefusedListeners.isIndex(keyIndex)) {
-            return scales.get(firstScaleOfTallies(floors.size()) + (RefusedListeners.isOfOneKey(keyIndex) ? 0 : floors.size()) + Objects.checkIndex(RefusedListeners.ownerOf(keyIndex), floors.size()));
+            return scales.get(firstScaleOfTallies(floors.size())
+                    + (RefusedListeners.isOfOneKey(keyIndex) ? 0 : floors.size())
+                    + Objects.checkIndex(RefusedListeners.ownerOf(keyIndex), floors.size()));
         }
         if (Delays.positionOf(keyIndex) >= 0) {
             int count = Delays.shares(

@@ -94,7 +94,9 @@ final class Game {
     }
 
     private List<byte[]> notesOfGroup(List<String> group) {
-        return RefusedListeners.areNotedFor(scenario.parameters(), 0) ? List.of(RefusedListeners.keyOfGroup(0, group)) : List.of();
+        return RefusedListeners.areNotedFor(scenario.parameters(), 0)
+                ? List.of(RefusedListeners.keyOfGroup(0, group))
+                : List.of();
     }
 
     /** The {@link Delays} that the first trial's target can move. Trials share half of them, so only a rehearsal reads them. */
@@ -111,7 +113,10 @@ final class Game {
     List<byte[]> ungroupedTallies() {
         Estimation estimation = scenario.parameters().estimation();
         return estimation.enabled() && estimation.by().isEmpty()
-                ? Stream.concat(Tallies.keys(scenario.parameters(), 0, List.of()).stream(), notesOfGroup(List.of()).stream()).toList()
+                ? Stream.concat(
+                                Tallies.keys(scenario.parameters(), 0, List.of()).stream(),
+                                notesOfGroup(List.of()).stream())
+                        .toList()
                 : List.of();
     }
 

@@ -242,7 +242,9 @@ public final class Releases {
         return new RefusedCrowd.Notes(
                 this::notesAt,
                 minute -> reader.usualRate(
-                        estimatorOf(group), notesOfGroups.computeIfAbsent(group, this::publishNotesOfGroup)[minute], minute));
+                        estimatorOf(group),
+                        notesOfGroups.computeIfAbsent(group, this::publishNotesOfGroup)[minute],
+                        minute));
     }
 
     private long[] publishNotesOfGroup(int group) {

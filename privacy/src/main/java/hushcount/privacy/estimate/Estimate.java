@@ -49,9 +49,30 @@ public record Estimate(
 
     /** Before its key's notes have been read. */
     public Estimate(
-            long value, double variance, double biasDown, double biasUp, UpperEnd upperEnd, TimingBias timingBias, double refusedShare, double weight,
-            boolean unbounded, boolean holdsGuess, boolean withholdsGuess) {
-        this(value, variance, biasDown, biasUp, upperEnd, timingBias, refusedShare, weight, unbounded, holdsGuess, withholdsGuess, NotedRefusals.NONE);
+            long value,
+            double variance,
+            double biasDown,
+            double biasUp,
+            UpperEnd upperEnd,
+            TimingBias timingBias,
+            double refusedShare,
+            double weight,
+            boolean unbounded,
+            boolean holdsGuess,
+            boolean withholdsGuess) {
+        this(
+                value,
+                variance,
+                biasDown,
+                biasUp,
+                upperEnd,
+                timingBias,
+                refusedShare,
+                weight,
+                unbounded,
+                holdsGuess,
+                withholdsGuess,
+                NotedRefusals.NONE);
     }
 
     /** The sum of no estimates. */
@@ -73,7 +94,7 @@ public record Estimate(
                 unbounded || other.unbounded,
                 holdsGuess || other.holdsGuess,
                 withholdsGuess || other.withholdsGuess,
- noted.plus(other.noted));
+                noted.plus(other.noted));
     }
 
     /** With room above for so many events of which none was counted. */
@@ -91,7 +112,8 @@ public record Estimate(
                         weight,
                         unbounded,
                         holdsGuess,
-                        withholdsGuess, noted);
+                        withholdsGuess,
+                        noted);
     }
 
     /**
@@ -101,7 +123,18 @@ public record Estimate(
      */
     Estimate with(NotedRefusals notes, boolean refuted) {
         return new Estimate(
-                value, variance, biasDown, biasUp, upperEnd, timingBias, refusedShare, weight, unbounded || refuted, holdsGuess, withholdsGuess, notes);
+                value,
+                variance,
+                biasDown,
+                biasUp,
+                upperEnd,
+                timingBias,
+                refusedShare,
+                weight,
+                unbounded || refuted,
+                holdsGuess,
+                withholdsGuess,
+                notes);
     }
 
     /** Whether the value is a guess. A sum is judged as a whole, so a few small keys do not spoil it. */

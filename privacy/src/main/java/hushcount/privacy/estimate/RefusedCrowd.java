@@ -1,15 +1,15 @@
 package hushcount.privacy.estimate;
 
-import java.util.OptionalDouble;
-import java.util.List;
-import java.util.function.IntToDoubleFunction;
-import java.util.function.IntToLongFunction;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.Publishing;
 import hushcount.privacy.RefusedListeners;
 import hushcount.privacy.Tree;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.OptionalDouble;
+import java.util.function.IntToDoubleFunction;
+import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -66,7 +66,8 @@ public final class RefusedCrowd {
      * @param notes the published value of the group's reserved key
      */
     public double usualRate(Estimator group, long notes, int minute) {
-        double noise = stddev(new Period(RefusedListeners.indexOfGroups(RefusedListeners.ownerOf(index)), DAY_START, minute));
+        double noise =
+                stddev(new Period(RefusedListeners.indexOfGroups(RefusedListeners.ownerOf(index)), DAY_START, minute));
         OptionalDouble counted = group.countedEvents(minute);
         return counted.isEmpty()
                 ? Double.POSITIVE_INFINITY
@@ -81,9 +82,12 @@ public final class RefusedCrowd {
     /** The quietest comes first. */
     private List<NotedRefusals> readingsOfTotal(Estimate estimate, long count, int minute, Notes notes) {
         // Most refusals are heavy listeners', who are noted only once. So an ordinary key's notes show few of them.
-        double ofGroup = MOST_TIMES_USUAL * stride * notes.usualRate.applyAsDouble(minute) * (double) Math.max(1, count);
+        double ofGroup =
+                MOST_TIMES_USUAL * stride * notes.usualRate.applyAsDouble(minute) * (double) Math.max(1, count);
         double usual = Math.min(ofGroup, addedBack(estimate, count));
-        return minutesWithNotes(minute).mapToObj(at -> notedIn(DAY_START, at, notes, usual)).toList();
+        return minutesWithNotes(minute)
+                .mapToObj(at -> notedIn(DAY_START, at, notes, usual))
+                .toList();
     }
 
     private IntStream minutesWithNotes(int minute) {
@@ -98,8 +102,10 @@ public final class RefusedCrowd {
             Estimate estimate, Supplier<Estimate> total, long before, long count, int since, int minute, Notes notes) {
         // The day's usual rate says little of a period's, in which many listeners may run out of points at once.
         NotedRefusals own = notedIn(since, minute, notes, addedBack(estimate, count - before));
-        boolean mayHaveCrowd = minutesWithNotes(minute)                .anyMatch(at -> notedIn(DAY_START, at, notes, 0).areClear());
-        return estimate.with(own, own.refute(estimate) || (mayHaveCrowd && refutesTotal(total.get(), count, minute, notes)));
+        boolean mayHaveCrowd = minutesWithNotes(minute)
+                .anyMatch(at -> notedIn(DAY_START, at, notes, 0).areClear());
+        return estimate.with(
+                own, own.refute(estimate) || (mayHaveCrowd && refutesTotal(total.get(), count, minute, notes)));
     }
 
     private boolean refutesTotal(Estimate total, long count, int minute, Notes notes) {
@@ -107,7 +113,8 @@ public final class RefusedCrowd {
     }
 
     private static double addedBack(Estimate estimate, long count) {
-        return (double) Math.max(0, estimate.value() - count) + DOUBT_OF_ADDED * (double) Math.max(0, estimate.high() - estimate.value());
+        return (double) Math.max(0, estimate.value() - count)
+                + DOUBT_OF_ADDED * (double) Math.max(0, estimate.high() - estimate.value());
     }
 
     private NotedRefusals notedIn(int since, int minute, Notes notes, double usual) {

@@ -90,7 +90,8 @@ class DailyEstimatorTest {
         long count = publisher.publish(key, 0, key.length, LAST, counted);
         long notes = publisher.publish(RefusedListeners.keyOf(key), 0, key.length, LAST, noted);
         Estimate estimate = DailyEstimator.of(TABLE, Interval.ofRow(count, day.stddev(1, LAST)), 0, 1);
-        return new RefusedCrowd(day, 1).total(estimate, count, LAST, new RefusedCrowd.Notes(_ -> notes, _ -> Double.POSITIVE_INFINITY));
+        return new RefusedCrowd(day, 1)
+                .total(estimate, count, LAST, new RefusedCrowd.Notes(_ -> notes, _ -> Double.POSITIVE_INFINITY));
     }
 
     @Test

@@ -109,7 +109,8 @@ final class JudgedDay {
         long[] events = SimulatedDay.running(raw[key], 1);
         long[] counts = published(Fixtures.key(key), counted[key]);
         RefusedCrowd crowd = new RefusedCrowd(calibration, 0);
-        RefusedCrowd.Notes notes = RefusedListeners.areNotedFor(calibration.parameters(), 0) ? notesOf(key, crowd, estimator) : null;
+        RefusedCrowd.Notes notes =
+                RefusedListeners.areNotedFor(calibration.parameters(), 0) ? notesOf(key, crowd, estimator) : null;
         Waypoints waypoints =
                 Waypoints.of(Estimators.waypointMinutes(calibration.versions(), minute), at -> counts[at]);
         Estimate total = estimator.total(minute, waypoints, counts[minute]);
@@ -125,8 +126,7 @@ final class JudgedDay {
                 Interval.ofChange(counts[minute] - counts[since], calibration.stddevOfChange(0, since, minute)),
                 notes == null
                         ? change
-                        : crowd.change(
-                                change, () -> total, counts[since], counts[minute], since, minute, notes));
+                        : crowd.change(change, () -> total, counts[since], counts[minute], since, minute, notes));
     }
 
     private RefusedCrowd.Notes notesOf(int key, RefusedCrowd crowd, Estimator estimator) {

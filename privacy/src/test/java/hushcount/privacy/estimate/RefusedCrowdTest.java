@@ -41,7 +41,9 @@ class RefusedCrowdTest {
     void soHasItAmongListenersWhoLoseMuch() {
         SimulatedDay heavy = new SimulatedDay(DAY, 300, 1e6, 1000, 0, 0, 0);
 
-        assertHoldsOrEnds(new SimulatedDay(DAY, 1, 1, 1, 0, 1000, 100).loopedAmong(heavy, 0.0003).at(LAST));
+        assertHoldsOrEnds(new SimulatedDay(DAY, 1, 1, 1, 0, 1000, 100)
+                .loopedAmong(heavy, 0.0003)
+                .at(LAST));
     }
 
     /** All were noted long before, and nothing of theirs counts any more. */

@@ -1,7 +1,5 @@
 package hushcount.privacy.estimate;
 
-import java.util.HashMap;
-import java.util.Map;
 import static hushcount.privacy.Tree.MINUTES;
 
 import hushcount.privacy.Activity;
@@ -16,7 +14,9 @@ import hushcount.privacy.admission.PlayHistory;
 import hushcount.privacy.estimate.filter.Estimators;
 import hushcount.privacy.noise.Publisher;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -201,7 +201,8 @@ public final class SimulatedDay {
     }
 
     private Estimator.Published tallies(List<String> values, List<SimulatedDay> audiences) {
-        long[][] tiers = published(Tallies.keys(calibration.parameters(), 0, values), audiences, added -> added.tallies);
+        long[][] tiers =
+                published(Tallies.keys(calibration.parameters(), 0, values), audiences, added -> added.tallies);
         return (tier, minute) -> tiers[tier][minute];
     }
 
@@ -219,8 +220,11 @@ public final class SimulatedDay {
     }
 
     private long notesOfGroup(int minute) {
-        return notesByGroup.computeIfAbsent(
-                group, _ -> published(List.of(RefusedListeners.keyOfGroup(0, List.of())), group, added -> new long[][] {added.noted})[0])[minute];
+        return notesByGroup
+                .computeIfAbsent(
+                        group,
+                        _ -> published(List.of(RefusedListeners.keyOfGroup(0, List.of())), group, added ->
+                                new long[][] {added.noted})[0])[minute];
     }
 
     static long[] running(long[] byMinute, double scale) {
@@ -302,7 +306,7 @@ public final class SimulatedDay {
                                     values[minute],
                                     since,
                                     minute,
-notes()));
+                                    notes()));
         }
     }
 

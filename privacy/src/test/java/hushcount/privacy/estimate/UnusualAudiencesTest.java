@@ -1,21 +1,21 @@
 package hushcount.privacy.estimate;
 
-import hushcount.privacy.Estimation;
-import hushcount.privacy.Lookups;
-import hushcount.privacy.adaptive.CapChooser;
-import java.util.stream.IntStream;
-import hushcount.privacy.RuleVersions;
 import static hushcount.privacy.Tree.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.fixtures.KnownBug;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.Caps;
+import hushcount.privacy.Estimation;
+import hushcount.privacy.Lookups;
 import hushcount.privacy.Parameters;
+import hushcount.privacy.RuleVersions;
+import hushcount.privacy.adaptive.CapChooser;
 import hushcount.privacy.estimate.JudgedDay.Figure;
 import hushcount.privacy.estimate.JudgedDay.Play;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Keys whose listeners play far less, or far more, than their region's. The days are seeded, and most have no noise. */
@@ -58,13 +58,17 @@ class UnusualAudiencesTest {
     /** Of 100 days. */
     private static long missesOfFewRefusals(RuleVersions versions) {
         List<String> key = List.of("artist");
-        Parameters byArtist = Parameters.of(EXACT.epsilon(), EXACT.delta(), Lookups.ANY, new Caps(120, 4, 0), key, List.of())
+        Parameters byArtist = Parameters.of(
+                        EXACT.epsilon(), EXACT.delta(), Lookups.ANY, new Caps(120, 4, 0), key, List.of())
                 .withEstimation(Estimation.withDefaults(null, null, key));
         Calibration day = Calibration.of(byArtist, versions);
         return IntStream.range(0, 100)
                 .mapToObj(seed -> new JudgedDay(day, 1, seed)
                         .with(2000, (random, plays) -> plays.add(new Play(random.nextInt(MINUTES), JudgedDay.OTHER)))
-                        .with(10, (random, plays) -> random.ints(8, 0, MINUTES).forEach(minute -> plays.add(new Play(minute, 0)))))
+                        .with(
+                                10,
+                                (random, plays) ->
+                                        random.ints(8, 0, MINUTES).forEach(minute -> plays.add(new Play(minute, 0)))))
                 .filter(judged -> judged.figures(-1, MINUTES - 1).getFirst().misses())
                 .count();
     }
@@ -73,18 +77,32 @@ class UnusualAudiencesTest {
     @Test
     void theSumOfAnAlbumThatFansRepeatHasNoUpperEnd() {
         Calibration day = Calibration.of(CapChooser.firstDay(Parameters.DEFAULT));
-        JudgedDay judged = new JudgedDay(day, 2 * TRACKS, 1).with(100_000, (random, plays) -> {
-            listen(random, plays, 60, 0.003);
-            plays.replaceAll(play -> play.key() == JudgedDay.OTHER ? play : new Play(play.minute(), TRACKS + play.key()));
-        }).with(2000, (random, plays) -> {
-            int start = random.nextInt(1000);
-            IntStream.range(0, 10 * TRACKS).forEach(play -> plays.add(new Play(start + 3 * play, play % TRACKS)));
-        });
-        List<Estimate> tracks = judged.figures(-1, MINUTES - 1).stream().map(Figure::estimate).toList();
+        JudgedDay judged = new JudgedDay(day, 2 * TRACKS, 1)
+                .with(100_000, (random, plays) -> {
+                    listen(random, plays, 60, 0.003);
+                    plays.replaceAll(play ->
+                            play.key() == JudgedDay.OTHER ? play : new Play(play.minute(), TRACKS + play.key()));
+                })
+                .with(2000, (random, plays) -> {
+                    int start = random.nextInt(1000);
+                    IntStream.range(0, 10 * TRACKS)
+                            .forEach(play -> plays.add(new Play(start + 3 * play, play % TRACKS)));
+                });
+        List<Estimate> tracks =
+                judged.figures(-1, MINUTES - 1).stream().map(Figure::estimate).toList();
 
-        assertThat(tracks.subList(0, TRACKS).stream().filter(Estimate::saturated)).hasSizeLessThan(2);
-        assertThat(tracks.subList(0, TRACKS).stream().filter(track -> !track.saturated()).reduce(Estimate.ZERO, Estimate::plus).saturated()).isTrue();
-        assertThat(tracks.subList(TRACKS, 2 * TRACKS).stream().reduce(Estimate.ZERO, Estimate::plus).saturated()).as("another album's").isFalse();
+        assertThat(tracks.subList(0, TRACKS).stream().filter(Estimate::saturated))
+                .hasSizeLessThan(2);
+        assertThat(tracks.subList(0, TRACKS).stream()
+                        .filter(track -> !track.saturated())
+                        .reduce(Estimate.ZERO, Estimate::plus)
+                        .saturated())
+                .isTrue();
+        assertThat(tracks.subList(TRACKS, 2 * TRACKS).stream()
+                        .reduce(Estimate.ZERO, Estimate::plus)
+                        .saturated())
+                .as("another album's")
+                .isFalse();
     }
 
     private static void listen(SplittableRandom random, List<Play> plays, double meanEvents, double shareOfTracks) {

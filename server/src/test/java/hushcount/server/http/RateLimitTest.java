@@ -1,13 +1,13 @@
 package hushcount.server.http;
 
-import hushcount.privacy.Estimation;
-import hushcount.privacy.Caps;
-import hushcount.privacy.Lookups;
-import hushcount.privacy.Parameters;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
+import hushcount.privacy.Caps;
+import hushcount.privacy.Estimation;
+import hushcount.privacy.Lookups;
+import hushcount.privacy.Parameters;
 import hushcount.server.identity.Grant;
 import hushcount.server.identity.Role;
 import hushcount.server.identity.Token;
@@ -51,7 +51,10 @@ class RateLimitTest extends WithStagedNode {
     @Test
     void aKeyThatIsReadWithItsRefusedListenersIsChargedForThemToo() throws Exception {
         List<String> key = List.of("track");
-        restart(Parameters.of(2, 1e-9, Lookups.ANY, Caps.DEFAULT, key, List.of()).withEstimation(Estimation.withDefaults(null, null, key)), true);
+        restart(
+                Parameters.of(2, 1e-9, Lookups.ANY, Caps.DEFAULT, key, List.of())
+                        .withEstimation(Estimation.withDefaults(null, null, key)),
+                true);
 
         assertThat(keysOfEachKindOfLookUp()).containsExactly(2, 2, 3, 3, 3);
     }

@@ -20,7 +20,8 @@ class SharesIT {
     @BeforeAll
     void listen(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path work) throws IOException {
         service = new LabelService(work, "[[rollups]]\nkey = [\"track\", \"type\"]\nshare = 0.2\n");
-        service.store("track,album,artist,label\nt1,Low Tide,Ada,Harbour\nt2,High Noon,Bo,Harbour\nt3,Elsewhere,Ada,Rival\n");
+        service.store(
+                "track,album,artist,label\nt1,Low Tide,Ada,Harbour\nt2,High Noon,Bo,Harbour\nt3,Elsewhere,Ada,Rival\n");
         service.advanceTo("06T12:00");
         service.play(2500, "t1");
         service.play(7500, "t2");
@@ -45,8 +46,10 @@ class SharesIT {
 
     @Test
     void anArtistsShareOfALabelLeavesOutHerOtherLabels() {
-        assertThat(service.read("ratio", "ratio?artist=Ada&type=play&over.label=Harbour")).containsExactly("0.25");
-        assertThat(service.read("ratio", "ratio?artist=Bo&type=play&over.artist=Ada")).containsExactly("0.375");
+        assertThat(service.read("ratio", "ratio?artist=Ada&type=play&over.label=Harbour"))
+                .containsExactly("0.25");
+        assertThat(service.read("ratio", "ratio?artist=Bo&type=play&over.artist=Ada"))
+                .containsExactly("0.375");
     }
 
     @Test

@@ -100,7 +100,8 @@ final class RepeatReader {
         boolean common = areCommon(minute);
         double suspected = demand.isKnown(Anchors.through(minute)) ? doubted : Math.min(doubted, MOST_OF_FEW);
         double mostCapped = allowsForUnsampled
-                ? period.refused().mean() + DoubtReader.RULED_OUT * period.refused().stddev()
+                ? period.refused().mean()
+                        + DoubtReader.RULED_OUT * period.refused().stddev()
                 : period.mostCapped(DoubtReader.RULED_OUT);
         return new RepeatLosses(
                 caps.perKey() * counted(minute) / eventsEach(minute),

@@ -1,6 +1,5 @@
 package hushcount.server.read.figure;
 
-import hushcount.privacy.estimate.RefusedCrowd;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Interval;
 import hushcount.privacy.KeptShare;
@@ -14,6 +13,7 @@ import hushcount.privacy.estimate.AlbumListening;
 import hushcount.privacy.estimate.DailyEstimator;
 import hushcount.privacy.estimate.Estimate;
 import hushcount.privacy.estimate.Estimator;
+import hushcount.privacy.estimate.RefusedCrowd;
 import hushcount.privacy.estimate.Waypoints;
 import hushcount.privacy.estimate.filter.Estimators;
 import hushcount.server.read.figure.GroupEstimators.Group;

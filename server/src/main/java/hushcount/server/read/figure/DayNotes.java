@@ -83,7 +83,8 @@ final class DayNotes {
         RefusedCrowd crowd = crowds[keyIndex];
         return crowd == null
                 ? estimate
-                : crowd.change(estimate, total, before, count, since - midnight, minute - midnight, notesOf(key, crowd));
+                : crowd.change(
+                        estimate, total, before, count, since - midnight, minute - midnight, notesOf(key, crowd));
     }
 
     /** Nothing was counted before the cluster's first minute. */

@@ -1,11 +1,11 @@
 package hushcount.server.read.figure;
 
-import hushcount.privacy.estimate.RefusedCrowd;
-import hushcount.privacy.RefusedListeners;
 import hushcount.formats.Minutes;
+import hushcount.privacy.RefusedListeners;
 import hushcount.privacy.Tallies;
 import hushcount.privacy.estimate.Estimator;
 import hushcount.privacy.estimate.HeavyListening;
+import hushcount.privacy.estimate.RefusedCrowd;
 import hushcount.privacy.estimate.filter.Estimators;
 import hushcount.server.read.release.Release;
 import java.util.ArrayList;

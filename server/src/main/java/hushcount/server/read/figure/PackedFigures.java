@@ -1,8 +1,8 @@
 package hushcount.server.read.figure;
 
-import hushcount.privacy.estimate.NotedRefusals;
 import hushcount.privacy.Interval;
 import hushcount.privacy.estimate.Estimate;
+import hushcount.privacy.estimate.NotedRefusals;
 import hushcount.privacy.estimate.TimingBias;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
@@ -47,7 +47,10 @@ final class PackedFigures {
                     .putFloat((float) estimate.timingBias().untimed())
                     .putDouble(estimate.refusedShare())
                     .putDouble(estimate.weight())
- .putFloat(estimate.noted().events()).putFloat(estimate.noted().noise()).putFloat(estimate.noted().usual()).putFloat(estimate.noted().stride());
+                    .putFloat(estimate.noted().events())
+                    .putFloat(estimate.noted().noise())
+                    .putFloat(estimate.noted().usual())
+                    .putFloat(estimate.noted().stride());
         }
     }
 
@@ -84,6 +87,7 @@ final class PackedFigures {
                                 (flags & UNBOUNDED) != 0,
                                 (flags & HOLDS_GUESS) != 0,
                                 (flags & WITHHOLDS_GUESS) != 0,
- new NotedRefusals(packed.getFloat(), packed.getFloat(), packed.getFloat(), packed.getFloat())));
+                                new NotedRefusals(
+                                        packed.getFloat(), packed.getFloat(), packed.getFloat(), packed.getFloat())));
     }
 }

@@ -31,8 +31,12 @@ public final class Denominator {
      * The part of the numerator that lies within a wider subject of the denominator. An artist's share of a label is that of her
      * tracks on that label, whatever she has on others.
      */
-    public static Map<String, String> partWithin(Map<String, String> numerator, Map<String, String> over, Catalogue catalogue) {
-        int own = numerator.keySet().stream().mapToInt(name -> widthOf(name, catalogue)).max().orElse(-1);
+    public static Map<String, String> partWithin(
+            Map<String, String> numerator, Map<String, String> over, Catalogue catalogue) {
+        int own = numerator.keySet().stream()
+                .mapToInt(name -> widthOf(name, catalogue))
+                .max()
+                .orElse(-1);
         Map<String, String> part = new LinkedHashMap<>(numerator);
         if (own > 0) {
             over.forEach((name, value) -> {

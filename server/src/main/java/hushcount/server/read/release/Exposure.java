@@ -1,11 +1,11 @@
 package hushcount.server.read.release;
 
-import hushcount.privacy.RefusedListeners;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.Publishing;
+import hushcount.privacy.RefusedListeners;
 import hushcount.privacy.Rise;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -56,7 +56,10 @@ public record Exposure(int keys, List<Integer> days) {
         int ofOneListener = days.stream()
                 .mapToInt(day -> keysOfOneListener(day.calibration(), readsDailyRollup))
                 .reduce(ALWAYS_COUNTED_KEYS, Math::max);
-        int notes = days.stream().mapToInt(day -> notesOfOneListener(day.parameters())).max().orElse(0);
+        int notes = days.stream()
+                .mapToInt(day -> notesOfOneListener(day.parameters()))
+                .max()
+                .orElse(0);
         return new Exposure(
                 Math.min(keys, ofOneListener) + Math.min(keys, notes),
                 days.stream().map(day -> Minutes.day(day.minute())).toList());
@@ -73,7 +76,9 @@ public record Exposure(int keys, List<Integer> days) {
 
     /** Each key is read with its refused listeners, among whom she is noted once for each kind of key. A group's are read like its tallies. */
     private static int notesOfOneListener(Parameters day) {
-        return (int) IntStream.range(0, day.keys().size()).filter(key -> RefusedListeners.areNotedFor(day, key)).count();
+        return (int) IntStream.range(0, day.keys().size())
+                .filter(key -> RefusedListeners.areNotedFor(day, key))
+                .count();
     }
 
     private static boolean isDaily(Parameters day, int keyIndex) {

@@ -167,7 +167,12 @@ public final class ReferenceLedger {
         admission.note(notes);
         for (int index = 0; index < keys.size(); index++) {
             if ((notes >>> index & 1) != 0) {
-                countReserved(minute, RefusedListeners.keyOfGroup(index, groupsOf(event, day.calibration().parameters(), index).getLast()));
+                countReserved(
+                        minute,
+                        RefusedListeners.keyOfGroup(
+                                index,
+                                groupsOf(event, day.calibration().parameters(), index)
+                                        .getLast()));
                 count(
                         minute,
                         RefusedListeners.indexOf(index) + ":" + keys.get(index).key());
