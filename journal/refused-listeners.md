@@ -69,3 +69,21 @@ They did not at first, which a review found ([N3541](bugs/N3541.md)).
 | Only where the notes prove the interval wrong | Built first. By arithmetic it misses 1,000 fans of 50 plays on a track with 55,000 others. On five shapes, notes times s were 9 to 20% of the room above the count at the median, and 56% at most, which left room for rule 3. |
 | No notes by group | Built first, and what the first review read. Where a region loses much, the estimate's own refusals explained any crowd's notes. Ordinary notes stand for only 15 to 43% of the refusals, and 99% of large keys have under 1.31 times the usual. |
 | Rule 3 without its limit of a million | Built second. It withheld most readings of a hit that everybody repeats, whose interval held. |
+
+## Costs
+
+**Noise.** Every count has 1.0% more. These are second days of the accuracy benchmark's seed 2, with a million listeners, a tenth of its usual size. Each is one run.
+
+| Shape | Useful share before | After | Right share before | After |
+|---|---|---|---|---|
+| `playlists` | 6.36% | 6.31% | 73.4% | 73.3% |
+| `albums` | 4.15% | 4.12% | 80.0% | 80.1% |
+| `fans` | 5.97% | 5.93% | 72.8% | 72.7% |
+
+The heavy shapes and DP-SQLP's benchmark were not run, for lack of time.
+
+**False alarms.** On `fans`, `casual` and `hits`, with 60 million events at epsilon 200, the share of listed totals without an upper end rose by at most 6 in a million, and that of large keys' by 36 in a million.
+Coverage moved by 0.02 points at most. That was before the notes by group, and was not measured again.
+
+**Speed was not measured.** The ledger writes at most one more effect and two more rows for each listener and kind of key, and an event that counts everywhere pays one test of a mask. A read looks up a second key for each row, at up to four minutes.
+So a look-up's deadline is 3 to 6 µs longer for each key, and a chart or download asks the counters once more for each page. A node keeps 90 bytes more for each row of a chart.
