@@ -6,8 +6,11 @@
 
 **Causes.** Each fan is noted on one of the twelve tracks, where the noise hid them, and sums did not add notes up. The large track's notes were held against all refusals that its estimate had added back, of which ordinary notes show only a fifth.
 
-**Fix.** An estimate carries its `NotedRefusals` into sums, which are tested as a whole. Each note also counts for its group, and a total's notes are held against the group's.
+**Partly fixed.** An estimate carries its `NotedRefusals` into sums, which are tested as a whole. Each note also counts for its group, and a total's notes are held against the group's.
 
-**What is left.** A sum in SQL of single tracks' rows does not add notes up. Nor does an album's later hour inherit its total's verdict, as a single key's does. Both are part of [A14](A14.md).
+**Still open.** Run again with one crowd, the album was withheld, and ordinary keys held 98 to 99%. But with 17 crowds in one region, both cases above still missed by a half: their notes were within three times the region's.
+A margin of 2 in place of 3, and a rule that a total keeps an earlier anchor's verdict, were not tried for lack of time. That case has no test.
+
+A sum in SQL of single tracks' rows does not add notes up. Nor does an album's later hour inherit its total's verdict, as a single key's does. Both are part of [A14](A14.md).
 
 **Tests.** `UnusualAudiencesTest.theSumOfAnAlbumThatFansRepeatHasNoUpperEnd`, `RefusedCrowdTest.soHasItAmongListenersWhoLoseMuch`.
