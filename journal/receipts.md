@@ -24,7 +24,7 @@ nodes gave an older release as the latest, and counted events that were then los
 
 **What is left.**
 
-- A producer that has ended takes its receipts along. Over HTTP a producer shows one only with its next events, and only if it sends the header, as the Python client does.
+- A producer that has ended takes its receipts along. Over HTTP a producer shows one only with its next events, and only if it sends the header, as the Python client does. Its token must be older than the images ([L3501](bugs/L3501.md)).
 - A rollback by less than a second, or to before the run began.
 - A receipt that comes after the 3 s halts the cluster, but minutes may have been published again by then.
 - Receipts are given only after `finalize`.

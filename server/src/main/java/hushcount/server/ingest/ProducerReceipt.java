@@ -24,8 +24,8 @@ import java.util.Optional;
  * @param day the one that was being counted
  */
 record ProducerReceipt(String run, long version, int minute, int day, List<Place> places) {
-    /** So that it fits a header. */
-    static final int MOST_PLACES = 48;
+    /** So that it fits a greeting. */
+    static final int MOST_PLACES = 20;
 
     private static final String NAME = "producer's receipt 1";
 

@@ -79,8 +79,10 @@ class ReceiptsIT {
     }
 
     @Test
-    void anIdleJavaClientShowsIt() throws Exception {
-        try (HushcountClient client = drill.cluster.client().connect()) {
+    void anIdleJavaClientShowsItAlsoIfItsTokenIsLostWithTheRest() throws Exception {
+        String token = drill.run("admin", "token", "create", "newer", "--role", "ingest")
+                .ok();
+        try (HushcountClient client = drill.cluster.client().token(token).connect()) {
             drill.tally.send(client, drill.plays(100));
             drill.await("a receipt", () -> drill.metric(node, "receipts_total") > 1);
             putOriginalBack();
