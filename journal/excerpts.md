@@ -53,3 +53,8 @@ At 1.5 times over, excerpts took 38% of the processor time: 16 in the kernel's r
 
 `plan` counted on 54% of a node for listeners and keys. Real servers of 4 GiB stopped at 39 to 45% ([H2654](bugs/H2654.md)). Slots may fill the process up to 27/32 of the memory, and a busy node's heap grows to its quarter.
 The rest of the process took 0.33 GiB on nodes of 1.1 GiB, 0.37 on those of 1.5, and so about 0.7 on the real ones. `MemoryShares.roomWhenBusy` allows a third of the memory for it, up to 768 MiB. That has not been measured on larger machines.
+
+## Nine real servers
+
+**The question, written before the run.** Do nine one-core servers of 4 GiB keep half of their rate at a tenth over their memory and a fifth at a half over, do reads end after a kill of all, and are the counts right?
+Their slots are many and their disks and network take their own core, and their files need about 100 GB. One machine shows none of that, and nine are what the first study had.
