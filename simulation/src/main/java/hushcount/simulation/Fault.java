@@ -327,7 +327,7 @@ public enum Fault {
             return List.of(SPIKE);
         }
     },
-    /** Needs three nodes, so it has seeds of its own. */
+    /** Needs its number of nodes, so it has seeds of its own. */
     SHORTAGE {
         @Override
         void strike(Stage stage) throws InterruptedException {

@@ -106,7 +106,7 @@ public record Scenario(
 
     /** The seeds go through every {@link Shortage}. */
     public static Scenario shortage(long seed) {
-        return small(seed, List.of(3), SETTINGS, "").withOnly(Fault.SHORTAGE, NEARLY_NOON);
+        return small(seed, List.of(Shortage.of(seed).nodes()), SETTINGS, "").withOnly(Fault.SHORTAGE, NEARLY_NOON);
     }
 
     /** The seeds go through every {@link LastResort}. Midnight is near, so that an abandoned day soon ends. */

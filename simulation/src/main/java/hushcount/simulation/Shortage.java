@@ -1,12 +1,13 @@
 package hushcount.simulation;
 
+import hushcount.server.peer.PeerMethod;
 import hushcount.formats.Minutes;
 import hushcount.server.store.MemoryShares;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** A cluster of three lacks memory. It must do what it still can, and all the rest once that is over. */
+/** A cluster lacks memory, or cannot publish. It must do what it still can, and all the rest once that is over. */
 enum Shortage {
     /** No node has room for a slot, so every event is judged on excerpts, also after a leader's death. */
     NO_SLOT_FITS {
@@ -40,12 +41,38 @@ enum Shortage {
                 throw new Stuck("events were taken that no majority of counters had room for");
             }
         }
+    },
+    /** No rows pass between nodes. Events go on for minutes, since the counters have room for all that wait. */
+    WITHHELD_RELEASE {
+        @Override
+        int nodes() {
+            // With three, each node's counters would get all rows from its own ledgers.
+            return 6;
+        }
+
+        @Override
+        void strike(Stage stage, List<SimulatedNode> nodes) throws InterruptedException {
+            stage.world().network.dropCalls(Cluster.ids(nodes), PeerMethod.ROWS);
+            stage.world().sleep(TIME_TO_BE_KNOWN);
+
+            int withheldMinute = Minutes.of(stage.time().mostMillis());
+            stage.world().sleep(Duration.ofMinutes(4));
+            stage.producers().sendAndAwait(200);
+            if (stage.publications().nextMinute() > withheldMinute) {
+                throw new Stuck("a minute was published without all of its rows");
+            }
+            stage.world().network.heal();
+        }
     };
 
     private static final Duration TIME_TO_BE_KNOWN = Duration.ofSeconds(10);
 
     static Shortage of(long seed) {
         return values()[Math.floorMod(seed, values().length)];
+    }
+
+    int nodes() {
+        return 3;
     }
 
     abstract void strike(Stage stage, List<SimulatedNode> nodes) throws InterruptedException;
