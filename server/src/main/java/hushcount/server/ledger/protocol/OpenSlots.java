@@ -146,11 +146,11 @@ final class OpenSlots {
     }
 
     /** Whether a slot is on its way that has none in its place. */
-    boolean isOpening() {
+    private boolean isOpening() {
         return openings > 0 && placed().stream().anyMatch(one -> one.held.slot == null);
     }
 
-    /** For the closed slots of a range, or of as much of it as the limit allows. No slot may be {@linkplain #isOpening opening}. */
+    /** For the closed slots of a range, or of as much of it as the limit allows. No slot may be opening. */
     Excerpts excerptsFor(List<EventBatch> batches, HashRange range, long mostBytes) {
         for (DaySlots day : days()) {
             if (!recent.newest().reading.days().contains(day.day)) {

@@ -51,7 +51,7 @@ class ShortMemoryTest extends LoneLeader {
 
         assertThat(excerpts).isBetween(1, 20);
         assertThat(leader.judging.slotBytes()).isGreaterThanOrEqualTo(openBytes);
-        assertThat(leader.judging.isWarm()).isTrue();
+        assertThat(leader.judging.isWarm()).isFalse();
     }
 
     @Test
