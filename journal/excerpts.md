@@ -58,3 +58,22 @@ The rest of the process took 0.33 GiB on nodes of 1.1 GiB, 0.37 on those of 1.5,
 
 **The question, written before the run.** Do nine one-core servers of 4 GiB keep half of their rate at a tenth over their memory and a fifth at a half over, do reads end after a kill of all, and are the counts right?
 Their slots are many and their disks and network take their own core, and their files need about 100 GB. One machine shows none of that, and nine are what the first study had.
+
+The load was `bench/run fleet` with 22 million listeners, a million tracks and six producers, with real noise at an epsilon of 20. The servers' speeds differed about twofold, and their hosts took up to a third. **It ran once.**
+A first load offered 1.2 million events a second for ten minutes, and left a backlog that kept the cluster saturated. A second one followed it.
+
+| Led, over what was open | Events a second | Share of the 640,000 to 1.2 million that fitted |
+|---|---|---|
+| 1.08; 1.16, on the slowest server alone, which then set the rate | 54,000; 40,000, where it had had 84,000 | 64%; 48% of its own |
+| 1.15 to 1.45 on the nine, in the second load | 110,000 to 170,000 | About a sixth |
+| 1.2 to 1.5, after the change below and a restart | 135,000 | About a seventh |
+
+**So a tenth over keeps about half, by one server's figures, and the fifth at a half over is missed.** The study had 4% at a tenth over.
+
+- **Counts were right** in the first load: 20,026 values agreed with 789 million acknowledged events, through a kill of all and a zone's cut of 55 s. 12,002 events had waited so long that they were late. The second load was not checked, since its backlog did not end in time.
+- **A read costs these servers about 75 µs,** and a round with some thousand events reads most of the closed slots' files: 120 to 250 MB a second. So the rate follows the size of a round.
+  A leader that read excerpts had called itself warm, and its credit had fallen. It now takes large rounds, as while it opens slots. That gained little or nothing, since each client then sent only about 2,700 events in a batch and waited 4 s for them. **Larger batches for such a shard are the next thing to try.**
+- **Reads got through.** All 38 releases were downloaded, with up to 418,000 rows. In the four minutes from two minutes after the kill, 6 of 6 downloads ended, and 99 of 115 look-ups of 2,000 keys took under 5 s. Past the memory that was 335 of 343, and one download of 13 had to be repeated.
+  The study's releases had up to a million rows, so its reads were heavier.
+- **The servers held 54 to 57% in listeners and keys,** and not the study's 39 to 45%, since a short node collects its heap every 15 s and these heaps had little that lived. `plan` keeps the lower figure.
+- **A kill of all under overload cost the probe 115 s,** at 1.2 GB led, and the next release came after about 150 s. The slow servers were saturated by the counters' recount, and fell silent again and again. That is [H2652](bugs/H2652.md), and was not traced further. Past the memory, the probe waited three minutes.

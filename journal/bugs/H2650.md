@@ -8,6 +8,8 @@
 
 **Fix.** What fits stays open, and a round reads [excerpts](../excerpts.md) of the rest. Slots no longer make a node full.
 
+**What is left.** On nine real servers a third over kept only about a sixth of the rate, where the aim is a fifth at a half over. No test shows that, since it is a matter of speed.
+
 **Cost.** A short shard's seal waits for the excerpts of the round before it. Its node makes more checkpoints, and reads up to all closed slots' files for each round.
 
 **Tests.** `ShortMemoryTest`, `ShardFilesTest.anExcerptReadsAFewBlocksOfItsImage`, `SealOrderTest`, `CapacityTest.soDoSlotsThatAreFarOver`, and `ShortageTest` in the simulation.
