@@ -1,7 +1,7 @@
 package hushcount.simulation;
 
-import hushcount.server.peer.PeerMethod;
 import hushcount.formats.Minutes;
+import hushcount.server.peer.PeerMethod;
 import hushcount.server.store.MemoryShares;
 import java.time.Duration;
 import java.util.List;
