@@ -37,7 +37,8 @@ Three nodes of one pinned core, and eight clients with 1 MiB each, which keeps r
 |---|---|---|
 | Before; 1.5 GiB | 577,000 | 1.06: 37%. 1.12: 30%. 6.0.0 had kept 8 to 12% at 1.10 to 1.25. |
 | Excerpts, first version; 1.1 GiB | 680,000 | 1.16: 64%. 1.38: 36%. 1.46: 38%. 1.6: 20 to 28%. |
-| As it stands; 1 GiB | 510,000, before the code was compiled | 1.17: 71%. 1.23: 60%. 1.53: 37%. 1.88: 22%. |
+| With the mends below; 1 GiB | 510,000, before the code was compiled | 1.17: 71%. 1.23: 60%. 1.53: 37%. 1.88: 22%. |
+| As it stands, with large rounds; 1 GiB | 700,000 | 1.27: 34%. 1.44: 39%. 1.5: 29 to 31%. |
 
 At 1.5 times over, excerpts took 38% of the processor time: 16 in the kernel's reads, 9 for decrypting and copying blocks, and 13 for the tails, of which the first two hold a part.
 
@@ -76,4 +77,4 @@ A first load offered 1.2 million events a second for ten minutes, and left a bac
 - **Reads got through.** All 38 releases were downloaded, with up to 418,000 rows. In the four minutes from two minutes after the kill, 6 of 6 downloads ended, and 99 of 115 look-ups of 2,000 keys took under 5 s. Past the memory that was 335 of 343, and one download of 13 had to be repeated.
   The study's releases had up to a million rows, so its reads were heavier.
 - **The servers held 54 to 57% in listeners and keys,** and not the study's 39 to 45%, since a short node collects its heap every 15 s and these heaps had little that lived. `plan` keeps the lower figure.
-- **A kill of all under overload cost the probe 115 s,** at 1.2 GB led, and the next release came after about 150 s. The slow servers were saturated by the counters' recount, and fell silent again and again. That is [H2652](bugs/H2652.md), and was not traced further. Past the memory, the probe waited three minutes.
+- **A kill of all under overload cost the probe 115 s,** at 1.2 GB led, and the next release came after about 150 s. The slow servers were saturated, much of it by the counters' recount, and fell silent again and again. That is [H2652](bugs/H2652.md), and was not traced further. Past the memory, the probe waited three minutes.
