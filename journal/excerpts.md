@@ -74,6 +74,7 @@ A first load offered 1.2 million events a second for ten minutes, and left a bac
 - **Counts were right** in the first load: 20,026 values agreed with 789 million acknowledged events, through a kill of all and a zone's cut of 55 s. 12,002 events had waited so long that they were late. The second load was not checked, since its backlog did not end in time.
 - **A read costs these servers about 75 µs,** and a round with some thousand events reads most of the closed slots' files: 120 to 250 MB a second. So the rate follows the size of a round.
   A leader that read excerpts had called itself warm, and its credit had fallen. It now takes large rounds, as while it opens slots. That gained little or nothing, since each client then sent only about 2,700 events in a batch and waited 4 s for them. **Larger batches for such a shard are the next thing to try.**
+- **Leads moved 37 times for lack of memory** in the 20 minutes past it, the zone's cut included, and no node said that it could not serve one. The study had 104.
 - **Reads got through.** All 38 releases were downloaded, with up to 418,000 rows. In the four minutes from two minutes after the kill, 6 of 6 downloads ended, and 99 of 115 look-ups of 2,000 keys took under 5 s. Past the memory that was 335 of 343, and one download of 13 had to be repeated.
   The study's releases had up to a million rows, so its reads were heavier.
 - **The servers held 54 to 57% in listeners and keys,** and not the study's 39 to 45%, since a short node collects its heap every 15 s and these heaps had little that lived. `plan` keeps the lower figure.

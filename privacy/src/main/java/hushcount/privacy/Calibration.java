@@ -281,6 +281,7 @@ public record Calibration(
         }
         if (RefusedListeners.isIndex(keyIndex)) {
             return scales.get(firstScaleOfTallies(floors.size())
+                    + (RefusedListeners.isOfOneKey(keyIndex) ? 0 : floors.size())
                     + Objects.checkIndex(RefusedListeners.ownerOf(keyIndex), floors.size()));
         }
         if (Delays.positionOf(keyIndex) >= 0) {
