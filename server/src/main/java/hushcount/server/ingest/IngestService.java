@@ -172,6 +172,14 @@ public final class IngestService implements AutoCloseable {
         return cell == Cells.NONE ? List.of() : cells.members(cell);
     }
 
+    /** Whether a producer that greets so may stay. One that only shows a receipt may not, but that is checked. */
+    public boolean admits(String greetingText) {
+        Greeting.receiptIn(greetingText).ifPresent(shown -> {
+            var _ = receipts.isSettled("(unknown token)", shown);
+        });
+        return producer(greetingText).isPresent();
+    }
+
     private void requireTrace() {
         if (!totals.hasLeftATrace()) {
             throw new Refusal(503, "This node's disk takes no writes, and no other node has heard of its start yet.");

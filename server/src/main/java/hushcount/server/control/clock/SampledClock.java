@@ -88,8 +88,10 @@ public final class SampledClock implements ClusterClock {
             return OptionalLong.empty();
         }
         long lead = countedLeads(group, kept, earliestCredibleLead(nodes, own, passed))[last];
-        if (showing(lead, group) >= majorityOf(nodes)) {
-            // The lower of two may be one slow clock's time, which must not become the time to keep.
+        // The lower of two may be one slow clock's time, and a node that has yet to start may have the only right
+        // clock.
+        boolean hasHeardAll = lastSamplesOf(nodes, own).count() == nodes.size();
+        if (showing(lead, group) >= majorityOf(nodes) && (hasHeardAll || !isNew(own))) {
             leaps.noteAgreed(lead);
         }
         return OptionalLong.of(own.atMillis() + lead);
@@ -147,6 +149,11 @@ public final class SampledClock implements ClusterClock {
     @Override
     public boolean allHaveReached(long millis, List<String> nodes) {
         return samplesOf(nodes, own()).stream().allMatch(sample -> steadyMillis() + sample.guardedLead() >= millis);
+    }
+
+    @Override
+    public boolean isOwnClockSet() {
+        return own().standing() == Standing.SYNCHRONIZED;
     }
 
     /** From the nearest of these nodes' clocks, so that one wrong peer among several accuses no other node. */
