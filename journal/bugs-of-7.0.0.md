@@ -21,7 +21,7 @@ Each id has a file in [`bugs/`](bugs) once it has been worked on. The [README](.
 | Input | A2400 to A2402, A2407 to A2409, A2805, O2410, O2411, O2813, H2403 | | | |
 | PostgreSQL | All 22 | | | |
 | Memory and disk | H2600 to H2603, H304, H1050, H95, H97, H2650, H2653, H2654 | H112 | | |
-| Health, starts and splits | O2102 to O2104, H362, H439, H540 | H2651, H2652, H20 | H37, by an argument | H254, H94, T1 |
+| Health, starts and splits | O2102 to O2104, H362, H439, H540 | H2651, H2652, H20 | H37, by an argument that a second reader accepts for power cuts | H254, H94, T1 |
 | The dashboard | A2950 to O2959 | | | |
 | Intervals, and what was called beyond fixing | A84, A573, L28, A65, L70, A57 | A14, A911, L16, N5, A54, L219, L15, N14 | N201 | T3 |
 
@@ -38,9 +38,7 @@ and the later fixes of [marks and catalogues](checks-7-marks.md), [figures](chec
 | The speed work, its review and its runs | H3250, N3251, H3252, N3254, H3255 | H3253 | |
 | Testers at the limits | L3301, O3302, H3320, O3322, A3323, O3340 | L3321 | |
 | The fixers | L3440 | | A3400, A3401 |
-| Testers of the later fixes | L3500, H3522, O3526, N3540, N3541 | L3501, A3527, S3528, A3542 | |
-
-The README and each file in `bugs/` say how far A3521, A3523 to A3525 and A3543, the gaps of the watermarks, are mended.
+| Testers of the later fixes | L3500, H3522, A3523 to A3525, O3526, N3540, N3541, A3543 | L3501, A3521, A3527, S3528, A3542 | |
 
 H3094 is a cost that stays: one full node beside a dead one stops all events.
 
@@ -50,7 +48,7 @@ H3094 is a cost that stays: one full node beside a dead one stops all events.
 - **Not seen to fail without their fixes:** the tests of L3041, L3046, L3091, A2704, A2707, A2710, A3063, A3110, L3045, L3064, O3065, L3066, O2101, O3114, O2207 and H2403, of the imports' input, and about half of PostgreSQL's. Their scripts, where they have any, showed the bugs before.
 - **Some open bugs** have no expected failure. The README marks them with †.
 - **Most tests of receipts, watermarks, orders and slow leaders** were not run on the old code, and most of their scripts' controls were not run. What testers found in those fixes was mended without another tester.
-- **Changed tests** that the testers judged looser: `UploaderTest`, `DelayMarksIT` and `SkipRatesTest`, as their reports say. `CatalogueUpdateTest`'s property has no undated records. `PricesTest` no longer checks that smaller keys cost more, and `PricesIT` has lower bounds, as the prices do. `TablesTest` allows an abandoned day's last rows sooner. They found the others as strict, and `StallGuardTest` was not read.
+- **Changed tests** that the testers judged looser: `UploaderTest`, `DelayMarksIT`, `SlotMemoryTest` and `SkipRatesTest`, as their reports say. `CatalogueUpdateTest`'s property has no undated records. `PricesTest` no longer checks that smaller keys cost more, and `PricesIT` has lower bounds, as the prices do. `TablesTest` allows an abandoned day's last rows sooner. They found the others as strict, and `StallGuardTest` was not read.
 - [The older bugs' scripts](bug-scripts-7.md) all ran after the speed work, and half of them again after the later fixes.
 - The older script on a second cluster in the first's folder waits for a release that is now withheld ([N2504](bugs/N2504.md)). Its mended form needs an independent reading.
 - **The speed work** has [a record under faults](checks-7-speed.md), which lists what it left out, and had few shifts of work. The fixes of N3251 and H3255 came after it. Shifts have shown no gain in goodput beyond the machines' spread.
