@@ -20,7 +20,7 @@ Each id has a file in [`bugs/`](bugs) once it has been worked on. The [README](.
 | The ceiling | H2202, N2203, O2206 | | | |
 | Input | A2400 to A2402, A2407 to A2409, A2805, O2410, O2411, O2813, H2403 | | | |
 | PostgreSQL | All 22 | | | |
-| Memory and disk | H2600 to H2603, H304, H1050, H95, H97, H2650, H2653, H2654 | H112 | | |
+| Memory and disk | H2600 to H2603, H304, H1050, H95, H97, H2653, H2654 | H2650 | | H112 |
 | Health, starts and splits | O2102 to O2104, H362, H439, H540 | H2651, H2652, H20 | H37, by an argument that a second reader accepts for power cuts | H254, H94, T1 |
 | The dashboard | A2950 to O2959 | | | |
 | Intervals, and what was called beyond fixing | A84, A573, L28, A65, L70, A57 | A14, A911, L16, N5, A54, L219, L15, N14 | N201 | T3 |
@@ -37,7 +37,7 @@ and the later fixes of [marks and catalogues](checks-7-marks.md), [figures](chec
 | A seeded test | H2910, O3480 | | |
 | The speed work, its review and its runs | H3250, N3251, H3252, N3254, H3255 | H3253 | |
 | Testers at the limits | L3301, O3302, H3320, O3322, A3323, O3340 | L3321 | |
-| The fixers | L3440 | | A3400, A3401 |
+| The fixers | A3402 to A3404, L3440, H3460 | | A3400, A3401 |
 | Testers of the later fixes | L3500, H3522, A3523 to A3525, O3526, N3540, N3541, A3543 | L3501, A3521, A3527, S3528, A3542 | |
 
 H3094 is a cost that stays: one full node beside a dead one stops all events.
@@ -53,6 +53,7 @@ H3094 is a cost that stays: one full node beside a dead one stops all events.
 - The older script on a second cluster in the first's folder waits for a release that is now withheld ([N2504](bugs/N2504.md)). Its mended form needs an independent reading.
 - **The speed work** has [a record under faults](checks-7-speed.md), which lists what it left out, and had few shifts of work. The fixes of N3251 and H3255 came after it. Shifts have shown no gain in goodput beyond the machines' spread.
   `DispatcherTest` allows 48 nodes 350 ms where it allowed 300, and `ShiftPlannerTest` was loosened with its rule. The script of H2651 no longer reaches a split.
+- The estimator's final notes by group have no measured rate of false alarms, and no score on the heavy shapes.
 - No test runs 5.0.0 against a folder or a peer of this release.
 - The manual has grown by over 3,000 words since 6.0.0.
 - The testers' scripts are on the branch `scripts-of-finds`, which is not to be merged.
@@ -61,7 +62,14 @@ H3094 is a cost that stays: one full node beside a dead one stops all events.
 ## Leads
 
 - Priced keys' evenings missed 8 to 10% of the time.
-- With a zone out, one full survivor would stop every shard. `DiskGuard` may count a half-written claim twice.
+- With a zone out, one full survivor would stop every shard.
 - Three full nodes took 1.7 million more events after a kill of all, for no known reason.
 - An import's dry run passed half a day under `y=/m=/d=/h=` folders, before A3070's fix. A link hid a Delta log.
-- Two recoveries or rehearsals on one day share a run.
+- By reading, `Horizon` takes two wrong clocks' time until the node with the right one has started. They may erase the open day early.
+- A kill of all on nine small servers cost 115 s where an earlier run had 51, under another load. It was not traced, and may be a regression.
+- With one follower of three that syncs in 0.9 s, batches waited up to 118 s. There was no control.
+- By reading, in a new leader's first 30 s a producer that was cut off for hours can catch up without a mark.
+- `Forwarder.receive` answers a round only once all its letters have answers, so one stuck shard may hold up its leader's others.
+- A sum in SQL over single tracks' rows does not add up their refused listeners.
+- After a broken restore of an expired day, `admin backup` fails on that day.
+- `PostgresIT` stalled once in 14 runs at its first start, and `ObjectStoreIT` once failed to unmount. Neither was traced.
