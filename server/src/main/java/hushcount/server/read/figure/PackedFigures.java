@@ -5,11 +5,15 @@ import hushcount.privacy.estimate.Estimate;
 import hushcount.privacy.estimate.NotedRefusals;
 import hushcount.privacy.estimate.TimingBias;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Many figures in one array, which takes a third less heap than their objects and gives the collector nothing to copy. */
 final class PackedFigures {
-    static final int BYTES_EACH = 1 + 11 * Long.BYTES + 8 * Float.BYTES;
+    static final int BYTES_EACH = 1 + Integer.BYTES + 9 * Long.BYTES + 6 * Float.BYTES;
 
     private static final int PRESENT = 1;
     private static final int ESTIMATED = 2;
@@ -17,7 +21,12 @@ final class PackedFigures {
     private static final int WITHHOLDS_GUESS = 8;
     private static final int HOLDS_GUESS = 16;
 
+    /** These follow from a key's period and price, so many figures share them. */
+    private record Noise(double stddev, long reach, float ofNotes, float stride) {}
+
     private final ByteBuffer packed;
+    private final List<Noise> noises = new ArrayList<>();
+    private final Map<Noise, Integer> placesOfNoises = new HashMap<>();
 
     PackedFigures(int figures) {
         packed = ByteBuffer.allocate(figures * BYTES_EACH);
@@ -29,11 +38,11 @@ final class PackedFigures {
         }
         Interval count = figure.count();
         Estimate estimate = figure.estimate();
+        NotedRefusals noted = estimate == null ? NotedRefusals.NONE : estimate.noted();
         packed.position(position * BYTES_EACH)
                 .put((byte) (PRESENT | (estimate == null ? 0 : flagsOf(estimate))))
                 .putLong(count.count())
-                .putDouble(count.stddev())
-                .putLong(count.high() - count.count());
+                .putInt(placeOf(new Noise(count.stddev(), count.high() - count.count(), noted.noise(), noted.stride())));
         if (estimate != null) {
             packed.putLong(estimate.value())
                     .putDouble(estimate.variance())
@@ -47,11 +56,16 @@ final class PackedFigures {
                     .putFloat((float) estimate.timingBias().untimed())
                     .putDouble(estimate.refusedShare())
                     .putDouble(estimate.weight())
-                    .putFloat(estimate.noted().events())
-                    .putFloat(estimate.noted().noise())
-                    .putFloat(estimate.noted().usual())
-                    .putFloat(estimate.noted().stride());
+                    .putFloat(noted.events())
+                    .putFloat(noted.usual());
         }
+    }
+
+    private int placeOf(Noise noise) {
+        return placesOfNoises.computeIfAbsent(noise, _ -> {
+            noises.add(noise);
+            return noises.size() - 1;
+        });
     }
 
     private static int flagsOf(Estimate estimate) {
@@ -68,10 +82,9 @@ final class PackedFigures {
             return null;
         }
         long count = packed.getLong();
-        double stddev = packed.getDouble();
-        long reach = packed.getLong();
+        Noise noise = noises.get(packed.getInt());
         return new Figure(
-                new Interval(count, stddev, count - reach, count + reach),
+                new Interval(count, noise.stddev, count - noise.reach, count + noise.reach),
                 (flags & ESTIMATED) == 0
                         ? null
                         : new Estimate(
@@ -87,7 +100,6 @@ final class PackedFigures {
                                 (flags & UNBOUNDED) != 0,
                                 (flags & HOLDS_GUESS) != 0,
                                 (flags & WITHHOLDS_GUESS) != 0,
-                                new NotedRefusals(
-                                        packed.getFloat(), packed.getFloat(), packed.getFloat(), packed.getFloat())));
+                                new NotedRefusals(packed.getFloat(), noise.ofNotes, packed.getFloat(), noise.stride)));
     }
 }
