@@ -88,4 +88,4 @@ Coverage moved by 0.02 points at most. That was before the notes by group, and w
 **Speed was not measured.** The ledger writes at most one more effect and two more rows for each listener and kind of key, and an event that counts everywhere pays one test of a mask. A read looks up a second key for each row, at up to four minutes.
 So a look-up's deadline is 3 to 6 µs longer for each key, and a chart or download asks the counters once more for each page. A node keeps 90 bytes more for each row of a chart.
 
-The notes first added 16 bytes to each packed figure, and the largest documented read then got 413 on the least heap (`LargeReadIT`). Figures now share their noise's parameters through a small table, and take 4 bytes less than before the notes. That table is not reserved.
+The notes first added 16 bytes to each packed figure, and the largest documented read then got 413 on the least heap (`LargeReadIT`). Figures now share their noise's parameters through a small table, and take 4 bytes less than before the notes. Only the table's first entry is reserved.

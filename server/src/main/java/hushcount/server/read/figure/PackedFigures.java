@@ -6,14 +6,15 @@ import hushcount.privacy.estimate.NotedRefusals;
 import hushcount.privacy.estimate.TimingBias;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Many figures in one array, which takes a third less heap than their objects and gives the collector nothing to copy. */
 final class PackedFigures {
     static final int BYTES_EACH = 1 + Integer.BYTES + 9 * Long.BYTES + 6 * Float.BYTES;
+
+    /** A series has thousands of these arrays, so a map for each would take more than it saves. */
+    private static final int MOST_COMPARED = 64;
 
     private static final int PRESENT = 1;
     private static final int ESTIMATED = 2;
@@ -25,8 +26,7 @@ final class PackedFigures {
     private record Noise(double stddev, long reach, float ofNotes, float stride) {}
 
     private final ByteBuffer packed;
-    private final List<Noise> noises = new ArrayList<>();
-    private final Map<Noise, Integer> placesOfNoises = new HashMap<>();
+    private final List<Noise> noises = new ArrayList<>(1);
 
     PackedFigures(int figures) {
         packed = ByteBuffer.allocate(figures * BYTES_EACH);
@@ -62,10 +62,13 @@ final class PackedFigures {
     }
 
     private int placeOf(Noise noise) {
-        return placesOfNoises.computeIfAbsent(noise, _ -> {
-            noises.add(noise);
-            return noises.size() - 1;
-        });
+        for (int place = noises.size() - 1; place >= Math.max(0, noises.size() - MOST_COMPARED); place--) {
+            if (noises.get(place).equals(noise)) {
+                return place;
+            }
+        }
+        noises.add(noise);
+        return noises.size() - 1;
     }
 
     private static int flagsOf(Estimate estimate) {
