@@ -42,7 +42,8 @@ final class PackedFigures {
         packed.position(position * BYTES_EACH)
                 .put((byte) (PRESENT | (estimate == null ? 0 : flagsOf(estimate))))
                 .putLong(count.count())
-                .putInt(placeOf(new Noise(count.stddev(), count.high() - count.count(), noted.noise(), noted.stride())));
+                .putInt(placeOf(
+                        new Noise(count.stddev(), count.high() - count.count(), noted.noise(), noted.stride())));
         if (estimate != null) {
             packed.putLong(estimate.value())
                     .putDouble(estimate.variance())
