@@ -2,6 +2,7 @@ package hushcount.cli.admin;
 
 import hushcount.cli.send.CsvOptions;
 import hushcount.cli.send.FieldNames;
+import hushcount.cli.send.SplitOption;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

@@ -2,7 +2,6 @@ package hushcount.cli.replay;
 
 import static hushcount.cli.replay.Replay.isPrivate;
 
-import hushcount.cli.admin.SplitOption;
 import hushcount.cli.api.Failure;
 import hushcount.cli.api.Times;
 import hushcount.cli.send.FileSource;
@@ -12,6 +11,7 @@ import hushcount.cli.send.RefusalOptions;
 import hushcount.cli.send.Refusals;
 import hushcount.cli.send.RowRules;
 import hushcount.cli.send.SendCommand;
+import hushcount.cli.send.SplitOption;
 import hushcount.cli.send.Totals;
 import hushcount.cli.setup.CreationOptions;
 import hushcount.formats.Json;

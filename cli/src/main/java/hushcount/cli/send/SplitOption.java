@@ -1,4 +1,4 @@
-package hushcount.cli.admin;
+package hushcount.cli.send;
 
 import hushcount.cli.api.Failure;
 import hushcount.server.catalogue.Catalogue;
