@@ -37,7 +37,7 @@ and the later fixes of [marks and catalogues](checks-7-marks.md), [figures](chec
 | A seeded test | H2910, O3480 | | |
 | The speed work, its review and its runs | H3250, N3251, H3252, N3254, H3255 | H3253 | |
 | Testers at the limits | L3301, O3302, H3320, O3322, A3323, O3340 | L3321 | |
-| The fixers | A3402 to A3404, L3440, H3460 | | A3400, A3401 |
+| The fixers | A3402, A3403, L3440, H3460 | | A3400, A3401, A3404 |
 | Testers of the later fixes | L3500, H3522, A3523 to A3525, O3526, N3540, N3541, A3543 | L3501, A3521, A3527, S3528, A3542 | |
 
 H3094 is a cost that stays: one full node beside a dead one stops all events.

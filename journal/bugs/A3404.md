@@ -6,6 +6,6 @@
 
 **Cause.** No key may have lost more repeats than its whole group. `RepeatReader` took that bound from the tallies and their noise, but they are also a sample of one refusal in 16 or more.
 
-**Fix.** Under version 7 of the estimator, the bound has the sample's variance too. Nine of the 100 miss, and one with 30 such fans. At the default budget the noise is far larger, so intervals hardly change.
+**Open. A fix was taken back** (8ade6e1e3). It gave the bound the sample's variance too, and nine of the 100 missed. But with caps far larger than anyone needs, `DelayedFeedIT`'s movements were then withheld, though nothing had been refused. At the default budget the noise is far larger than this error.
 
-**Test.** `UnusualAudiencesTest.anArtistWhoHasAllOfAFewRefusalsMostlyStaysInHerInterval`.
+**Test.** The expected failure is `UnusualAudiencesTest.anArtistWhoHasAllOfAFewRefusalsMostlyStaysInHerInterval`.

@@ -121,11 +121,6 @@ public record RuleVersions(int capRule, int estimator) {
         return estimator >= 7;
     }
 
-    /** Nor does their bound on a group's refused repeats allow for the sample's having missed some. */
-    public boolean allowsForUnsampledRepeats() {
-        return estimator >= 7;
-    }
-
     /** Under the first cap rule, ledgers remember all of a listener's day, whatever the caps. */
     boolean boundsState() {
         return capRule >= 2;

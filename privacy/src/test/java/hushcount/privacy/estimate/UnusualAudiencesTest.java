@@ -50,9 +50,9 @@ class UnusualAudiencesTest {
 
     /** The tallies sample one refusal in 16, so they often show few of these 40. */
     @Test
+    @KnownBug(ids = "A3404", shownBy = "the days that miss")
     void anArtistWhoHasAllOfAFewRefusalsMostlyStaysInHerInterval() {
-        assertThat(missesOfFewRefusals(new RuleVersions(3, 6))).isGreaterThan(40);
-        assertThat(missesOfFewRefusals(RuleVersions.NEWEST)).isLessThan(10);
+        assertThat(missesOfFewRefusals(RuleVersions.NEWEST)).as("the days that miss").isLessThan(10);
     }
 
     /** Of 100 days. */

@@ -90,7 +90,6 @@ final class SpanEstimator implements Estimator {
         repeats = new RepeatReader(
                 calibration.parameters().capsOf(keyIndex),
                 AlbumListening.mostRatio(calibration.parameters(), keyIndex),
-                calibration.versions().allowsForUnsampledRepeats(),
                 tallies,
                 traffic,
                 demand,
