@@ -52,7 +52,9 @@ class UnusualAudiencesTest {
     @Test
     @KnownBug(ids = "A3404", shownBy = "the days that miss")
     void anArtistWhoHasAllOfAFewRefusalsMostlyStaysInHerInterval() {
-        assertThat(missesOfFewRefusals(RuleVersions.NEWEST)).as("the days that miss").isLessThan(10);
+        assertThat(missesOfFewRefusals(RuleVersions.NEWEST))
+                .as("the days that miss")
+                .isLessThan(10);
     }
 
     /** Of 100 days. */
