@@ -36,6 +36,12 @@ public final class CapAudit {
                 : OVER_THE_CAPS;
     }
 
+    /** The points that the judge's cap state shows, if they exceed those before by a first play's charge and are within the cap. */
+    public long spentAfterOneMore(long spentBefore, long capState, int minute) {
+        long spent = CapRule.spent(capState);
+        return spent >= spentBefore + rule.leastCharge(minute) && rule.affords(spent) ? spent : OVER_THE_CAPS;
+    }
+
     /** Whether the judge's cap state shows at least the points of the audit's account. */
     public static boolean isCoveredBy(long account, long capState) {
         return CapRule.spent(account) <= CapRule.spent(capState);

@@ -103,7 +103,7 @@ public record CatalogueInput(
                 EventLayout.ofFields(columns, details, renamed)
                         .withArrays()
                         .withFlag(renamed.getOrDefault(WITHDRAWN, WITHDRAWN))
-                        .withOtherNames(Catalogue.RELEASED, OTHER_NAME_OF_RELEASED)
+                        .withOtherNames(Catalogue.RELEASED, OTHER_NAME_OF_RELEASED, dates::looksLikeComing)
                         .withHabits(habits),
                 keepsSpaces);
         List<List<String>> previous = List.of();
@@ -145,6 +145,9 @@ public record CatalogueInput(
                 out.lacks(record.values.getFirst(), record.lacking);
             }
             previous = values;
+        }
+        for (ListCells column : lists) {
+            column.requireNoUnsplitLists();
         }
         out.end();
         return Stream.concat(lists.stream().flatMap(ListCells::notes), records.notes().stream())

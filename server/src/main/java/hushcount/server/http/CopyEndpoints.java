@@ -118,13 +118,13 @@ record CopyEndpoints(Releases releases, Access access, String clusterId) {
         query.requireNoMore();
         Schedule schedule = releases.freshView().schedule();
         Editions seen = access.editions(exchange.token());
-        List<List<String>> keys = key != null
-                ? List.of(List.of(key.split(",", -1)))
-                : schedule.days().stream()
-                        .flatMap(day -> new DayKeys(day).specs().stream())
-                        .map(KeySpec::fields)
-                        .distinct()
-                        .toList();
+        // Under a key that no day has, a rival's incident would pass for one that can mark the reader's rows.
+        List<List<String>> keys = schedule.days().stream()
+                .flatMap(day -> new DayKeys(day).specs().stream())
+                .map(KeySpec::fields)
+                .filter(fields -> key == null || Set.copyOf(fields).equals(Set.copyOf(List.of(key.split(",", -1)))))
+                .distinct()
+                .toList();
         boolean hasScope = !exchange.token().grant().where().isEmpty();
         exchange.reply()
                 .json(Map.of(

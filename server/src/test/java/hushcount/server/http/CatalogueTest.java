@@ -60,6 +60,57 @@ class CatalogueTest extends WithStagedNode {
                 .containsExactly("b-side");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            hit,Ada,,Hits,,Harbour,2020    | b-side,Bo,,Hits,,Attic,2020       | album=Hits | artist=Ada, artist=Bo
+            hit,Ada,,Hits,,,               | b-side,Bo,,Hits,,,                | album=Hits | artist=Ada, artist=Bo
+            hit,Ada,,Hits,,Harbour,2020    | b-side,Bo,,Hits,,Harbour,2021     | album=Hits | artist=Ada, artist=Bo
+            hit,,,Hits,,Harbour,           | b-side,,,Hits,,Attic,             | album=Hits | label=Harbour, label=Attic
+            hit,Ada,,Hits,g1,Harbour,2020  | b-side,Ada,,Hits,g2,Harbour,2020  | album=Hits | album_id=g1, album_id=g2
+            hit,Ada,x,One,,Harbour,2020    | b-side,Ada,y,Two,,Harbour,2020    | artist=Ada | artist_id=x, artist_id=y
+            """)
+    void namesakesAreNotAddedUp(String one, String other, String name, String choices) throws Exception {
+        storeAlbums(one, other);
+
+        for (String path : List.of("/v1/counts?region=US&", "/v1/series?per=1h&region=US&")) {
+            var answer = node.get(path + name);
+            assertThat(answer.status()).isEqualTo(400);
+            assertThat(answer.json().get("detail").asString()).contains("has 2", choices);
+        }
+        assertThat(node.get("/v1/counts?region=US&" + name + "&" + choices.substring(0, choices.indexOf(',')))
+                        .status())
+                .isEqualTo(200);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            hit,Ada,,Hits,,Harbour,2020    | b-side,Bo,,Hits,,Harbour,2020
+            hit,Ada; Bo,,Hits,,Harbour,    | b-side,Bo,,Hits,,Attic,
+            hit,Ada,,Hits,g1,Harbour,2020  | b-side,Bo,,Hits,g1,Attic,2021
+            hit,,,Hits,,,                  | b-side,,,Hits,,,
+            """)
+    void anAlbumOfSeveralArtistsIsOne(String one, String other) throws Exception {
+        storeAlbums(one, other);
+
+        assertThat(cells(node.ask("/v1/counts", "{'keys':[{'album':'Hits','region':'US'}]}"), "track"))
+                .containsExactly("hit", "b-side");
+    }
+
+    @Test
+    void aNameWithAnotherIdIsNotTheOneThatWasAskedFor() throws Exception {
+        storeAlbums("hit,Ada,x,Hits,,Harbour,2020");
+
+        assertThat(names("name=Ada&id=y")).isEmpty();
+        assertThat(names("name=Ada&id=x")).containsExactly("Ada|null|[]");
+        assertThat(names("name=Hits&id=y")).hasSize(1);
+    }
+
+    private void storeAlbums(String... records) throws Exception {
+        String header = "track,artist,artist_id,album,album_id,label,released\n";
+        assertThat(store("", header + String.join("\n", records) + "\n").status())
+                .isEqualTo(200);
+    }
+
     @Test
     void namesAreFoundListedOrNotAndNamesakesAreToldApart() throws Exception {
         store("", """

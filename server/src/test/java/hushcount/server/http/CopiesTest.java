@@ -101,8 +101,10 @@ class CopiesTest extends WithStagedNode {
         record(List.of(Map.of("track", "old", "region", "DE"), Map.of("track", "ahead", "album", "Secret")));
 
         assertThat(conditionsFor("harbour", "")).containsExactly("{'track':'ahead'}");
+        assertThat(conditionsFor("harbour", "?key=region,track")).containsExactly("{'track':'ahead'}");
         assertThat(conditionsFor("harbour", "?key=label,region"))
-                .containsExactly("{'region':'DE'}", "{'track':'ahead'}");
+                .as("a key that no day has")
+                .isEmpty();
         assertThat(conditionsFor("analyst", "")).containsExactly("{'region':'DE','track':'old'}", "{'track':'ahead'}");
         assertThat(conditionsFor("operator", "")).contains("{'album':'Secret','track':'ahead'}");
     }

@@ -92,6 +92,7 @@ final class StagedNode implements AutoCloseable {
     final List<Long> awaitedTimes = new CopyOnWriteArrayList<>();
     final List<String> problems = new CopyOnWriteArrayList<>();
     volatile Set<Impairment> impairments = Set.of();
+    volatile boolean hasStoppedLedger;
     final NodeAddress address;
     final String url;
     final HttpClient client;
@@ -174,6 +175,11 @@ final class StagedNode implements AutoCloseable {
         @Override
         public CompletableFuture<Set<Impairment>> impairmentsToDeclare() {
             return CompletableFuture.completedFuture(impairments);
+        }
+
+        @Override
+        public boolean hasStoppedLedger() {
+            return hasStoppedLedger;
         }
 
         @Override

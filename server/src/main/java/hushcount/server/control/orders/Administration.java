@@ -463,11 +463,6 @@ public record Administration(
         if (tokens().anyMatch(token::equals)) {
             return unchanged(answer);
         }
-        if (token.takesScopeFromClaims() && state.topology().roster().level().admitsRelease5()) {
-            throw new Refusal(
-                    409,
-                    "A scope from a claim needs a finished upgrade. Run 'hushcount admin upgrade finalize' first.");
-        }
         if (tokens().anyMatch(token::clashesWith)) {
             throw new Refusal(409, "There is a token with that name or secret already.");
         }

@@ -201,9 +201,8 @@ public record ControllerBackup(
                 amended.store() == null && state.schedule().days().stream().anyMatch(Day::offloaded)
                         ? amended.withStore(old.settings().store())
                         : amended;
-        Policy newer = merged.with(
-                restored.withLateness(state.topology().roster().level().admitted(restored.lateness())),
-                amended.equals(settings) ? settingsChanged : settingsChanged.plusMillis(1));
+        Policy newer =
+                merged.with(restored, amended.equals(settings) ? settingsChanged : settingsChanged.plusMillis(1));
         FormerRetention former = Objects.requireNonNullElse(formerRetention, Retention.unknownBefore(settingsChanged));
         return former.equals(FormerRetention.NONE) ? newer : newer.with(former);
     }
@@ -270,9 +269,7 @@ public record ControllerBackup(
         for (Token token : laterChanges < ONCE_KEPT_REVOCATIONS ? tokens : List.<Token>of()) {
             // The name of a token that is only spared comes free with the next restore.
             boolean waits = spared != null && ended.contains(spared) && token.clashesWith(spared);
-            boolean isTooNew = token.takesScopeFromClaims()
-                    && state.topology().roster().level().admitsRelease5();
-            if (!waits && !isTooNew && !ended.contains(token)) {
+            if (!waits && !ended.contains(token)) {
                 Stream.of(token, token.setApart())
                         .filter(named -> merged.stream().noneMatch(named::clashesWith))
                         .findFirst()

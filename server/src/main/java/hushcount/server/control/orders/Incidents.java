@@ -26,9 +26,6 @@ record Incidents(ControllerState state) {
     private static final String REMOVE = "remove-incident ";
 
     Decision add(Incident incident) {
-        if (state.topology().roster().level().admitsRelease5()) {
-            throw new Refusal(409, "Incidents need a finished upgrade. Run 'hushcount admin upgrade finalize' first.");
-        }
         if (incident.firstMinute() < 0
                 || incident.firstMinute() > incident.lastMinute()
                 || incident.lastMinute() == Integer.MAX_VALUE) {
@@ -59,9 +56,7 @@ record Incidents(ControllerState state) {
 
     /** For a loss that the cluster knows of by itself, which no limit may keep unmarked. */
     ControllerState note(Incident incident) {
-        return state.topology().roster().level().admitsRelease5()
-                ? state
-                : become(allWith(incident), "").next();
+        return become(allWith(incident), "").next();
     }
 
     /**
@@ -69,9 +64,6 @@ record Incidents(ControllerState state) {
      * the two audit logs tell apart. So this must come before they are merged.
      */
     ControllerState restore(List<Incident> saved, List<AuditEntry> savedAudit) {
-        if (state.topology().roster().level().admitsRelease5()) {
-            return state;
-        }
         List<Incident> own = state.schedule().incidents();
         Stream<Incident> kept = own.stream()
                 .filter(incident -> saved.contains(incident) || !wasRemoved(incident, state.audit(), savedAudit));

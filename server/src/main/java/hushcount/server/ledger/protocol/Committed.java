@@ -5,6 +5,7 @@ import hushcount.server.catalogue.PriceTables;
 import hushcount.server.identity.Genesis;
 import hushcount.server.ledger.files.Reading;
 import hushcount.server.ledger.slot.Effects;
+import hushcount.server.ledger.slot.SpentChain;
 import hushcount.server.ledger.state.DayRules;
 import hushcount.server.ledger.state.Entry;
 import hushcount.server.ledger.state.ShardState;
@@ -16,6 +17,7 @@ import hushcount.wire.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +39,7 @@ public final class Committed extends ShardState {
     public record Outcome(List<Chunk> chunks, @Nullable Child child, List<DayEffects> effects, int firstWholeDay) {}
 
     private final RowChecker rows;
+    private final TreeMap<Integer, SpentChain> chains = new TreeMap<>();
     private Position position;
 
     private Committed(Position position, ShardState parts) {
@@ -105,6 +108,11 @@ public final class Committed extends ShardState {
             if (part.isErased()) {
                 firstWholeDay = Math.max(firstWholeDay, part.day() + 1);
             } else {
+                chains.headMap(part.day() - 1).clear();
+                if (calibration.versions().rollupsHaveOwnCaps()
+                        && !chains.computeIfAbsent(part.day(), _ -> new SpentChain(calibration)).follows(part.effects())) {
+                    throw new MismatchException("an effect does not follow from what its listener had spent");
+                }
                 effects.add(new DayEffects(part.day(), calibration, part.effects()));
             }
         }

@@ -90,6 +90,9 @@ class SlotAuditTest {
             copy.repack(0, 1);
             forgetful.judge(play(1, 1));
             copy.replay(forgetful.effectsFrom(0));
+            SpentChain chain = new SpentChain(day);
+            chain.follows(leader.effectsFrom(0));
+            tell(chain, day, forgetful.effectsFrom(0));
 
             expectAuditToFail(copy, UNDERCHARGED);
         }
@@ -103,6 +106,7 @@ class SlotAuditTest {
             leader.judge(play(0, 0));
             Effects effects = leader.effectsFrom(0);
             LittleEndian.putLong(effects.bytes(), Effects.CHANGES, Play.of(0, 0, 0, 1));
+            tell(new SpentChain(day), day, effects);
             copy.replay(effects);
 
             expectAuditToFail(copy, UNDERCHARGED);
@@ -135,6 +139,7 @@ class SlotAuditTest {
             throws IOException {
         try (TestShard leader = new TestShard(leaders);
                 TestShard copy = new TestShard(day)) {
+            SpentChain chain = new SpentChain(day);
             for (int at = 0; at < events; at++) {
                 if (at % 70 == 0 || at == events - 1) {
                     copy.repack(0, 1);
@@ -143,10 +148,24 @@ class SlotAuditTest {
                 int logged = leader.log.size();
                 leader.judge(eventAt.apply(at));
                 copy.replay(leader.effectsFrom(logged));
+                if (at < events - 1) {
+                    org.assertj.core.api.Assertions.assertThat(chain.follows(leader.effectsFrom(logged))).isTrue();
+                } else {
+                    tell(chain, day, leader.effectsFrom(logged));
+                }
             }
 
             expectAuditToFail(copy, message);
         }
+    }
+
+    private static void tell(SpentChain chain, Calibration day, Effects faulty) {
+        String test = StackWalker.getInstance()
+                .walk(frames -> frames.map(StackWalker.StackFrame::getMethodName)
+                        .filter(name -> !name.equals("tell") && !name.equals("expectCaught"))
+                        .findFirst()
+                        .orElseThrow());
+        System.out.printf("CHAIN %s: caught %s, after a restart %s%n", test, !chain.follows(faulty), !new SpentChain(day).follows(faulty));
     }
 
     private static void expectAuditToFail(TestShard copy, String message) {

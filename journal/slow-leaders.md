@@ -1,0 +1,31 @@
+# Slow leaders
+
+Every batch needs every shard, so one slow leader sets everybody's rate. 6.0.0 promised a hand-over after 30 s of slow verdicts, and often made none ([O2102](bugs/O2102.md), [O2103](bugs/O2103.md), [H3252](bugs/H3252.md)).
+
+## The rule
+
+A leader is slow while its verdicts take over 750 ms and it answers under 2.7 MB of batches a second, averaged over about 3 s. That *spell* ends only after 3 s without such a sign. Time in which it opens slots neither adds to a spell nor ends it.
+After 5 s the node takes no further lead. After 30 s it asks its followers, and `status` names it until one has taken over. `SlowSpell` owns this.
+
+| Question | Chosen | Passed over, and why |
+|---|---|---|
+| What ends a spell? | 3 s without a sign | 6.0.0's single prompt verdict or idle instant, which every slow leader has. A sum that rises while it is slow and falls while it is prompt: to forgive a stall of 20 s within 5 s, as a test demands, it would fall so fast that it forgave one producer's pauses too. That was worked out, not built. |
+| What tells a slow machine from a high load? | The bytes that it answers | Its credit, as in 6.0.0. That was built first. One quick answer doubles the credit, and a slow leader needs several slow ones to halve it again. Three of six seeded cases never asked for relief. |
+| How long may a hand-over take? | An election, plus the heir's last batch's time for each entry that it lacks, up to 8.4 s | A fixed long time, for which events would wait whenever an heir dies in a hand-over |
+| When does the lead go back? | As before, but within five minutes of a relief only if the node has the processor time for a lead | Being at ease alone: a node that leads nothing always is. |
+
+## Why shifts stay
+
+[Shifting work](uneven-machines.md) by how busy the machines are is a second rule for slow nodes, and had shown no gain on one machine. The logs of the run on 258 servers decided for it.
+
+- It was a shift that ended H3252: goodput rose from 5.2 to 18 million a second once that lead had moved.
+- Relief changes no placement, so the lead goes back to the slow node again and again, and each time costs 30 s. Only a shift ends that.
+- Relief never acts on a node that answers 2.7 MB a second, however much slower than its peers it is.
+
+Against it: in the overload's first minute, the three servers that refused most had just been given a second lead. Relief can do that too.
+So relief is the rule for a leader that holds verdicts up, within 30 s and whatever the cause. Shifts even out processors over minutes.
+
+## On 258 servers
+
+**The question, written before the run.** With this rule and [one credit at a time](bugs/H3253.md), does one slow server still hold 258 to a third of their rate, and do they recover from a kill of all while the load goes on? Do slow followers now hold the rate down instead?
+Both faults showed only at that size, on machines whose hosts take uneven shares. Cells begin there, and the recount's traffic grows with their number. The load and faults are those of [the earlier run](scale-7.md#258-servers).
