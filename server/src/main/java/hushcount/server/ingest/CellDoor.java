@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** This node as a door of its cell: it takes {@link Envelope}s, and gathers the replies to their letters. */
@@ -55,9 +56,9 @@ final class CellDoor {
     private final Forwarder forwarder;
     private final Map<Ticket, Pending> pending = new ConcurrentHashMap<>();
 
-    CellDoor(Environment env, Peers peers, RpcHandler ledger) {
+    CellDoor(Environment env, Peers peers, RpcHandler ledger, Supplier<List<String>> cell) {
         this.env = env;
-        forwarder = new Forwarder(env, peers, ledger);
+        forwarder = new Forwarder(env, peers, ledger, cell);
     }
 
     /**
