@@ -63,7 +63,6 @@ From models that tested or fixed 3.0.0. None is shown to be a bug, unless it say
 - A registry's passing 401.
 - The change of a key that was played in its period's first hour lay up to 8% below its interval, in 8 of 80 readings of one run and 1 of 80 of another.
 - Seen in one run each: a rollup key that one region repeats lay above its interval, one that a light region plays lay below, and so did late keys of a region of five keys.
-- The bound on a group's refusals leaves out the tallies' sampling error, which may explain four misses on a day without noise.
 - Tops of 10,000 long keys reserve after they are fetched. `ShardRelease` holds a shard's listed keys on the heap unreserved, and `Catalogue.isFirstOfItem` is quadratic in an id's records.
 
 ## Fixes that no tester has tried to break

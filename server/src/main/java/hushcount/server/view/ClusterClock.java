@@ -12,6 +12,11 @@ public interface ClusterClock {
      */
     OptionalLong agreedMillis(List<String> nodes);
 
+    /** The same for a cluster that is being created. It has no minute to lose yet, so no slow clock holds the others back. */
+    default OptionalLong foundingMillis(List<String> nodes) {
+        return agreedMillis(nodes);
+    }
+
     /** Whether no majority of the nodes' clocks show about that time, so that it may be far from the true one. */
     default boolean isDisputed(long millis, List<String> nodes) {
         return false;

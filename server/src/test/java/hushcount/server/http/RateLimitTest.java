@@ -1,5 +1,6 @@
 package hushcount.server.http;
 
+import hushcount.privacy.Parameters;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.env.Environment;
@@ -41,6 +42,17 @@ class RateLimitTest extends WithStagedNode {
 
     @Test
     void everyKindOfLookUpCountsItsKeys() {
+        assertThat(keysOfEachKindOfLookUp()).containsExactly(1, 1, 2, 2, 2);
+    }
+
+    @Test
+    void aKeyThatIsReadWithItsRefusedListenersIsChargedForThemToo() throws Exception {
+        restart(Parameters.DEFAULT, true);
+
+        assertThat(keysOfEachKindOfLookUp()).containsExactly(2, 2, 3, 3, 3);
+    }
+
+    private List<Integer> keysOfEachKindOfLookUp() {
         List<Exposure> counted = new ArrayList<>();
         Room room = new Room() {
             @Override
@@ -71,7 +83,7 @@ class RateLimitTest extends WithStagedNode {
         lookUps.series(timeline, two, false);
         lookUps.movers(hour.shiftedBack(60, releases), hour, two);
 
-        assertThat(counted).extracting(Exposure::keys).containsExactly(1, 1, 2, 2, 2);
         assertThat(counted).allMatch(exposure -> exposure.days().contains(Minutes.day(release.minute())));
+        return counted.stream().map(Exposure::keys).toList();
     }
 }

@@ -146,9 +146,12 @@ public record StoreOrders(ControllerState state, NodeReports nodeReports) {
         return new Decision(state.with(old.withDays(old.firstMinute(), days)), null, "");
     }
 
-    /** It changes nothing but the audit log. The leader carries it out. */
-    Decision skipCheck() {
-        return new Decision(state.with(state.policy()), "skip-store-check", Map.of("skipped", true));
+    /** It is only put on record here. The leader carries it out. */
+    Decision skipCheck(long nowMillis) {
+        return new Decision(
+                OperatorsWord.takenUntil(nowMillis, state.with(state.policy())),
+                "skip-store-check",
+                Map.of("skipped", true));
     }
 
     /** The store may go only once the nodes have reported a copy of every day. */

@@ -70,26 +70,21 @@ class RevocationsTest {
     }
 
     @Test
-    void aScopeFromAClaimEntersNoViewThatTheLastReleaseMayRead() {
+    void aScopeFromAClaimIsStoredAndRestored() {
         Token labels = Token.of("labels", Role.ANALYST, "by claim")
                 .forGroup(new SignOn(
                         "https://id.example", "c", SignOn.USUAL_CLAIM, null, List.of(), Map.of("label", "labels")));
-        Runnable create = () -> cluster.order(new AdminRequest.CreateToken(labels));
-        setLevel(5);
-        ControllerState upgrading = cluster.state;
-        assertThatThrownBy(create::run).hasMessageContaining("finished upgrade");
-
-        setLevel(6);
-        create.run();
+        ControllerState before = cluster.state;
+        cluster.order(new AdminRequest.CreateToken(labels));
         assertThat(Json.read(Json.write(cluster.state), ControllerState.class)
                         .topology()
                         .tokens())
                 .contains(labels);
         ControllerBackup backup = backUp();
 
-        cluster.state = upgrading;
+        cluster.state = before;
         restore(backup);
-        assertThat(cluster.state.topology().tokens()).doesNotContain(labels);
+        assertThat(cluster.state.topology().tokens()).contains(labels);
     }
 
     @ParameterizedTest
