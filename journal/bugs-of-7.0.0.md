@@ -48,7 +48,6 @@ H3094 is a cost that stays: one full node beside a dead one stops all events.
 - The older script on a second cluster in the first's folder waits for a release that is now withheld ([N2504](bugs/N2504.md)). Its mended form needs an independent reading.
 - **The speed work** has [a record under faults](checks-7-speed.md), which lists what it left out, and had few shifts of work. The fixes of N3251 and H3255 came after it. Shifts have shown no gain in goodput beyond the machines' spread.
   `DispatcherTest` allows 48 nodes 350 ms where it allowed 300, and `ShiftPlannerTest` was loosened with its rule. The script of H2651 no longer reaches a split.
-- The cluster still admits 5.0.0's level. Only the upgrade from 6.0.0 was run node by node.
 - The testers' scripts are on the branch `scripts-of-finds`, which is not to be merged.
 - The fixes cost the Java client's way no measurable time ([peer-7.md](peer-7.md)). The checks of JSON's `user` and of the store's claim have not been timed.
 
@@ -59,4 +58,4 @@ H3094 is a cost that stays: one full node beside a dead one stops all events.
 - With a zone out, one full survivor would stop every shard. `DiskGuard` may count a half-written claim twice.
 - Three full nodes took 1.7 million more events after a kill of all, for no known reason.
 - An import's dry run passed half a day under `y=/m=/d=/h=` folders, before A3070's fix. A link hid a Delta log.
-- Two recoveries or rehearsals on one day share a run, and a connector reads its run only once.
+- Two recoveries or rehearsals on one day share a run.

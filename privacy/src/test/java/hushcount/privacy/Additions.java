@@ -25,6 +25,13 @@ public final class Additions implements Admission.Sink {
         this.talliedKey = talliedKey;
     }
 
+    /** Whether the event that was offered last notes its listener. The caller knows on which key. */
+    public boolean notes(Admission admission, int countedKeys, long fingerprint) {
+        int due = admission.dueNotes(~countedKeys, fingerprint);
+        admission.note(due);
+        return (due >>> talliedKey & 1) != 0;
+    }
+
     /** Returns a bit for each key index that counts the event. */
     public int offer(Admission admission, int eventMinute, long fingerprint, long listenerHash) {
         minute = eventMinute;

@@ -7,6 +7,7 @@ import hushcount.privacy.Delays;
 import hushcount.privacy.Estimation;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Prices;
+import hushcount.privacy.RefusedListeners;
 import hushcount.privacy.Tallies;
 import hushcount.server.counter.query.KeyCounts;
 import hushcount.wire.EventBatch;
@@ -80,6 +81,10 @@ final class Game {
                                 .toList()));
             }
         }
+        keys.addAll(keys.stream()
+                .filter(key -> RefusedListeners.areNotedFor(scenario.parameters(), KeyCodec.keyIndex(key, 0)))
+                .map(RefusedListeners::keyOf)
+                .toList());
         if (!scenario.parameters().estimation().by().isEmpty()) {
             keys.addAll(
                     Tallies.keys(scenario.parameters(), 0, List.of("R" + trial), calibration.preferredKeys() != null));

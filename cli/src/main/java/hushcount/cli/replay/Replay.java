@@ -70,7 +70,7 @@ final class Replay {
                         // The client takes its fields from the newest plan.
                         cluster.moveClock(Minutes.firstOf(first));
                     }
-                    HushcountClient client = cluster.local().client().connect();
+                    HushcountClient client = cluster.local().client().oneOff().connect();
                     try {
                         Uploader uploader = new Uploader(client, totals, refusals);
                         record(cluster, runStretch(cluster, first, uploader));

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.cli.setup.DirectoryLock;
 import hushcount.fixtures.Eventually;
+import hushcount.fixtures.KnownBug;
 import hushcount.fixtures.Lengthy;
 import hushcount.formats.Json;
 import hushcount.server.settings.Settings;
@@ -191,6 +192,39 @@ class OfflineIT {
         } finally {
             run.process().destroyForcibly();
             children.forEach(ProcessHandle::destroyForcibly);
+        }
+    }
+
+    @Test
+    @KnownBug(ids = "N2205", shownBy = "the secrets that are left")
+    void norDoesOneWhoseProcessesAreAllKilledAtOnce() throws IOException, InterruptedException {
+        Files.writeString(work.resolve("plays"), "");
+        Path temporary = Files.createDirectory(work.resolve("tmp"));
+        Cli.Run run = Cli.in(work)
+                .with("HUSHCOUNT_JAVA_OPTS", "-Djava.io.tmpdir=" + temporary)
+                .start((Object[]) "replay plays --out out --from 2026-03-05 --to 2027-03-05".split(" "));
+        try {
+            run.await(() -> Files.exists(work.resolve("out/2026-03-05T0000Z.ndjson")));
+        } finally {
+            List<ProcessHandle> all = Stream.concat(
+                            run.process().descendants(), Stream.of(run.process().toHandle()))
+                    .toList();
+            // Stopped first, or one could clean up after another.
+            new ProcessBuilder(Stream.concat(
+                                    Stream.of("kill", "-STOP"), all.stream().map(one -> Long.toString(one.pid())))
+                            .toList())
+                    .start()
+                    .waitFor();
+            all.forEach(ProcessHandle::destroyForcibly);
+            Eventually.await(
+                    "all have ended",
+                    () -> all.stream().allMatch(one -> one.info().command().isEmpty()));
+        }
+
+        try (Stream<Path> left = Files.walk(temporary)) {
+            assertThat(left.filter(Files::isRegularFile))
+                    .as("the secrets that are left")
+                    .noneMatch(file -> file.endsWith("node.json"));
         }
     }
 

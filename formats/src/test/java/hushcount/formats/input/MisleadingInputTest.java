@@ -302,6 +302,10 @@ class MisleadingInputTest {
             e,u,\\N|a database
             e,NULL,t|a null
             nan,u,t|a null
+            e,#REF!,t|a null
+            "e",<nil>,t|a null
+            e,u,1.5E+7|looks rounded
+            e,u,1.2345678901234568e17|may have lost digits
             """)
     void whatAnExportHasSpoiledIsNamed(String cells, String reason) throws IOException {
         assertThat(read(HEADER + cells + ",@")).singleElement().asString().contains("line 2: ", reason);

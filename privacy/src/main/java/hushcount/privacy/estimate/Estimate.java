@@ -84,6 +84,22 @@ public record Estimate(
                         withholdsGuess);
     }
 
+    /** For a key that is known to have lost more than the interval allows for. */
+    Estimate withoutUpperEnd() {
+        return new Estimate(
+                value,
+                variance,
+                biasDown,
+                biasUp,
+                upperEnd,
+                timingBias,
+                refusedShare,
+                weight,
+                true,
+                holdsGuess,
+                withholdsGuess);
+    }
+
     /** Whether the value is a guess. A sum is judged as a whole, so a few small keys do not spoil it. */
     public boolean saturated() {
         return unbounded || (holdsGuess && mayBeFarOff(value, variance, mostDown(), upperEnd));

@@ -7,6 +7,7 @@ import hushcount.privacy.Additions;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.DayPlan;
 import hushcount.privacy.Fixtures;
+import hushcount.privacy.RefusedListeners;
 import hushcount.privacy.Tallies;
 import hushcount.privacy.admission.Admission;
 import hushcount.privacy.admission.PlayHistory;
@@ -15,6 +16,7 @@ import hushcount.privacy.noise.Publisher;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
@@ -33,6 +35,8 @@ public final class SimulatedDay {
     private final long[] counted = new long[MINUTES];
     private final long[] allLooped = new long[MINUTES];
     private final long[] countedLooped = new long[MINUTES];
+    private final long[] noted = new long[MINUTES];
+    private final long[] notedLooped = new long[MINUTES];
     private final Additions additions = new Additions();
     private final Calibration calibration;
     private final double scale;
@@ -143,11 +147,14 @@ public final class SimulatedDay {
                 boolean hit = hitShare > 0 && random.nextDouble() < hitShare;
                 admission.setPlays(0, hit ? hits : NO_PLAYS, minute, 0);
                 (hit ? allLooped : all)[minute]++;
-                if (additions.offer(admission, minute, random.nextLong(), hash) != 0) {
+                long id = random.nextLong();
+                if (additions.offer(admission, minute, id, hash) != 0) {
                     (hit ? countedLooped : counted)[minute]++;
                     if (hit) {
                         hits.add(minute);
                     }
+                } else if (additions.notes(admission, 0, id)) {
+                    (hit ? notedLooped : noted)[minute]++;
                 }
             }
         }
@@ -159,9 +166,12 @@ public final class SimulatedDay {
                 int minute = (int) (play * MINUTES / loops);
                 allLooped[minute]++;
                 admission.setPlays(0, hits, minute, 0);
-                if (additions.offer(admission, minute, random.nextLong(), hash) != 0) {
+                long id = random.nextLong();
+                if (additions.offer(admission, minute, id, hash) != 0) {
                     countedLooped[minute]++;
                     hits.add(minute);
+                } else if (additions.notes(admission, 0, id)) {
+                    notedLooped[minute]++;
                 }
             }
         }
@@ -222,6 +232,10 @@ public final class SimulatedDay {
         return this;
     }
 
+    Estimator estimator() {
+        return estimator;
+    }
+
     public long raw(int minute) {
         return raw[minute];
     }
@@ -240,24 +254,39 @@ public final class SimulatedDay {
     final class Track {
         private final long[] raws;
         private final long[] values;
+        /** Null on a day without refused listeners. */
+        private final long[] notes;
 
-        private Track(long[] raws, long[] exact) {
-            this(2, raws, exact);
-        }
+        private final RefusedCrowd crowd = new RefusedCrowd(calibration, 0);
 
-        private Track(int key, long[] raws, long[] exact) {
+        private Track(int key, long[] raws, long[] exact, long[] exactNotes) {
+            notes = RefusedListeners.areNotedFor(calibration.parameters(), 0)
+                    ? Fixtures.published(publisher, RefusedListeners.keyOf(Fixtures.key(key)), exactNotes)
+                    : null;
             this.raws = raws;
             values = Fixtures.published(publisher, Fixtures.key(key), exact);
         }
 
         Reading at(int minute) {
-            return new Reading(raws[minute], estimator.total(minute, waypoints(minute, values), values[minute]));
+            Estimate total = estimator.total(minute, waypoints(minute, values), values[minute]);
+            return new Reading(
+                    raws[minute], notes == null ? total : crowd.total(total, values[minute], minute, at -> notes[at]));
         }
 
         Reading between(int since, int minute) {
+            Estimate change = estimator.change(since, minute, values[since], waypoints(minute, values), values[minute]);
             return new Reading(
                     raws[minute] - raws[since],
-                    estimator.change(since, minute, values[since], waypoints(minute, values), values[minute]));
+                    notes == null
+                            ? change
+                            : crowd.change(
+                                    change,
+                                    () -> at(minute).estimate(),
+                                    values[since],
+                                    values[minute],
+                                    since,
+                                    minute,
+                                    at -> notes[at]));
         }
     }
 
@@ -283,7 +312,7 @@ public final class SimulatedDay {
                         .mapToLong(at -> at >= from && at < to ? events[at] : 0)
                         .toArray(),
                 scale * share);
-        return new Track(key, ofKey.apply(all), ofKey.apply(counted));
+        return new Track(key, ofKey.apply(all), ofKey.apply(counted), ofKey.apply(noted));
     }
 
     public Reading playedOnly(int fromHour, int toHour, double share, int minute) {
@@ -293,8 +322,24 @@ public final class SimulatedDay {
     /** Keys that nobody played, each with noise of its own. */
     List<Track> unplayed(int keys) {
         return IntStream.range(0, keys)
-                .mapToObj(key -> new Track(3 + key, new long[MINUTES], new long[MINUTES]))
+                .mapToObj(key -> new Track(3 + key, new long[MINUTES], new long[MINUTES], new long[MINUTES]))
                 .toList();
+    }
+
+    /** The key that this audience's listeners loop, with a share of an ordinary audience's events on top. It is read in that audience's day. */
+    Track loopedAmong(SimulatedDay others, double share) {
+        BiFunction<long[], long[], long[]> both = (own, theirs) -> {
+            long[] sum = running(own, scale);
+            long[] added = running(theirs, others.scale * share);
+            Arrays.setAll(sum, minute -> sum[minute] + added[minute]);
+            return sum;
+        };
+        return others.joinedBy(this)
+        .new Track(
+                2,
+                both.apply(allLooped, others.all),
+                both.apply(countedLooped, others.counted),
+                both.apply(notedLooped, others.noted));
     }
 
     Track looped() {
@@ -303,7 +348,11 @@ public final class SimulatedDay {
 
     /** Where listeners repeat different keys, the one that this share of them repeats. */
     Track loopedBy(double share) {
-        return new Track(running(allLooped, scale * share), running(countedLooped, scale * share));
+        return new Track(
+                2,
+                running(allLooped, scale * share),
+                running(countedLooped, scale * share),
+                running(notedLooped, scale * share));
     }
 
     public Estimate change(int since, int minute) {

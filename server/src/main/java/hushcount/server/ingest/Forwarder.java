@@ -28,17 +28,14 @@ import java.util.stream.IntStream;
  * The second hop of producers' letters. All that a door has for one node travels in one message a round, and a node that
  * does not answer gets no more than a few. So a node's messages do not grow with the producers, nor with its own trouble.
  *
- * <p>Busy producers send at about the same moments, so a round comes soon after the first letter. A door whose envelopes do not overlap
- * has nothing to merge, and passes each on as it comes.
+ * <p>Rounds go by the wall clock alone. If letters set them off, one listener's event could decide the minute of others'.
  */
 final class Forwarder {
-    /** Covers the usual differences between producers' clocks and ways. */
-    static final Duration GATHERING = Duration.ofMillis(50);
+    /** It divides the gap between busy producers' departures. */
+    private static final long ROUND_MILLIS = 80;
 
-    static final Duration SHORTEST_ROUND = Duration.ofMillis(100);
-
-    /** Several of the producers' rounds, so that it outlasts the rest between them. */
-    private static final Duration CROWDED_TIME = Duration.ofSeconds(2);
+    /** From those departures to a round. It covers the usual differences between producers' clocks and ways. */
+    private static final long GATHERING_MILLIS = 50;
 
     private static final int MOST_UNANSWERED = 4;
     private static final int FULL_MESSAGE_BYTES = 2 << 20;
@@ -59,16 +56,12 @@ final class Forwarder {
     private final RpcHandler ledger;
     private final AtomicLong heldBytes = new AtomicLong();
     private final Map<String, Line> lines = new LinkedHashMap<>();
-    private long crowdedUntilNanos;
-    private long lastRoundNanos;
     private boolean roundIsSet;
 
     Forwarder(Environment env, Peers peers, RpcHandler ledger) {
         this.env = env;
         this.peers = peers;
         this.ledger = ledger;
-        crowdedUntilNanos = env.nanoTime();
-        lastRoundNanos = crowdedUntilNanos;
         peers.register(PeerMethod.FORWARDED_INGEST, this::receive);
     }
 
@@ -83,7 +76,6 @@ final class Forwarder {
         if (heldBytes.get() > new HeapShares(env.maxHeapBytes()).forwardedRequests()) {
             throw new IOException(peers.self() + " has too many events to pass on");
         }
-        noteEnvelope();
         List<CompletableFuture<byte[]>> answers = new ArrayList<>();
         for (Letter letter : letters) {
             long bytes = (long) letter.request().size() + LETTER_BYTES;
@@ -93,22 +85,14 @@ final class Forwarder {
                     : enqueue(letter);
             answers.add(answer.whenComplete((_, _) -> heldBytes.addAndGet(-bytes)));
         }
-        setRound(untilRound());
+        setRound();
         return answers;
     }
 
-    /** How long a letter that comes now waits here, at most. */
-    synchronized Duration untilRound() {
-        long now = env.nanoTime();
-        return now - crowdedUntilNanos < 0
-                ? Duration.ofNanos(Math.max(GATHERING.toNanos(), lastRoundNanos + SHORTEST_ROUND.toNanos() - now))
-                : Duration.ZERO;
-    }
-
-    private synchronized void noteEnvelope() {
-        if (heldBytes.get() > 0) {
-            crowdedUntilNanos = env.nanoTime() + CROWDED_TIME.toNanos();
-        }
+    /** How long a letter that comes now waits here. */
+    Duration untilRound() {
+        return Duration.ofMillis(
+                ROUND_MILLIS - Math.floorMod(env.currentTimeMillis() - GATHERING_MILLIS, ROUND_MILLIS));
     }
 
     private synchronized CompletableFuture<byte[]> enqueue(Letter letter) {
@@ -119,10 +103,10 @@ final class Forwarder {
     }
 
     /** On the alarms' own thread, since a light one would wait behind all other work on a busy core. */
-    private synchronized void setRound(Duration delay) {
+    private synchronized void setRound() {
         if (!roundIsSet && lines.values().stream().anyMatch(line -> !line.waiting.isEmpty())) {
             roundIsSet = true;
-            env.schedule(delay, this::runRound);
+            env.schedule(untilRound(), this::runRound);
         }
     }
 
@@ -131,12 +115,11 @@ final class Forwarder {
         long now = env.nanoTime();
         synchronized (this) {
             roundIsSet = false;
-            lastRoundNanos = now;
             lines.forEach((node, line) -> plan(node, line, now, work));
             lines.values().removeIf(line -> line.waiting.isEmpty() && line.unanswered == 0);
         }
         work.forEach(Runnable::run);
-        setRound(SHORTEST_ROUND);
+        setRound();
     }
 
     private void plan(String node, Line line, long now, List<Runnable> work) {

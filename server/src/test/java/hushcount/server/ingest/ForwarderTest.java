@@ -12,6 +12,7 @@ import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -35,22 +36,41 @@ class ForwarderTest {
     }
 
     @Test
-    void aLoneEnvelopeGoesAtOnceACrowdsTogetherAndLateOnesInTheNextRound() throws Exception {
-        post();
-        runUntil(0);
-        assertThat(lettersPerMessage.take()).isOne();
-
+    void busyProducersEnvelopesGoTogetherAndLateOnesInTheNextRound() throws Exception {
         for (int envelope = 0; envelope < 12; envelope++) {
             runUntil(320 + 4 * envelope);
             post();
         }
-        long round = 320 + Forwarder.GATHERING.toMillis();
-        assertThat(alarms.keySet()).containsExactly(round);
-        runUntil(round + 1);
+        assertThat(alarms.keySet()).containsExactly(370L);
+        runUntil(371);
         assertThat(lettersPerMessage.take()).isEqualTo(12);
 
         post();
-        assertThat(alarms.keySet()).containsExactly(round + Forwarder.SHORTEST_ROUND.toMillis());
+        assertThat(alarms.keySet()).containsExactly(450L);
+    }
+
+    @Test
+    void whenALetterLeavesDoesNotDependOnTheLettersBeforeIt() throws Exception {
+        Random random = new Random(3251);
+        for (int round = 0; round < 100; round++) {
+            long arrival = random.nextLong(200, 1200);
+            long[] earlier = random.longs(1 + random.nextInt(2), arrival - 200, arrival)
+                    .sorted()
+                    .toArray();
+
+            assertThat(new ForwarderTest().departureOf(arrival, earlier))
+                    .isEqualTo(new ForwarderTest().departureOf(arrival));
+        }
+    }
+
+    private long departureOf(long arrival, long... earlier) throws IOException {
+        for (long time : earlier) {
+            runUntil(time);
+            post();
+        }
+        runUntil(arrival);
+        post();
+        return alarms.firstKey();
     }
 
     private void post() throws IOException {

@@ -1,5 +1,6 @@
 package hushcount.cli.e2e.faults;
 
+import java.time.temporal.ChronoUnit;
 import static java.time.Duration.ofDays;
 import static java.time.Duration.ofMinutes;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -505,7 +506,11 @@ class ObjectStoreIT {
             drill.assertUnchanged();
             drill.run("admin", "token", "revoke", "analyst").failsWith("take-over-store");
             assertThat(drill.readStatus(START)).isEqualTo(401);
+            Instant midnight = drill.now().truncatedTo(ChronoUnit.DAYS).plus(ofDays(1));
+            drill.setClock(midnight.plus(ofMinutes(1)));
+            drill.awaitWithheld("belongs to another run");
             operator(drill, "recover", "--confirm=rehearsal").ok();
+            drill.awaitStatus("a release without a mark", status -> midnight.equals(status.publishedMinute()));
             assertThat(store.names("writers/")).hasSize(1);
 
             operator(drill, "recover", "--confirm=take-over-store").ok();

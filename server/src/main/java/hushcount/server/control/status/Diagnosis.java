@@ -487,7 +487,7 @@ public record Diagnosis(ControllerState state, NodeReports nodeReports) {
                     node + " has not finished taking a copy in time, so moves pass it over for a while; see its log");
         }
         if (heard.get().diskNearlyFull()) {
-            problems.add(node + " has a nearly full disk");
+            problems.add(node + Status.DISK_IS_FULL);
         }
         nodeReports.impairments(node, state.view()).stream()
                 .filter(impairment -> (impairment == Impairment.STALLED_DISK || impairment == Impairment.BROKEN_LINK)

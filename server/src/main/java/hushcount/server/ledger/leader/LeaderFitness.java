@@ -302,7 +302,11 @@ public final class LeaderFitness {
             Promise latest = returned;
             boolean hasJustTakenOne =
                     latest.shard != 0 && latest.shard != shard && now - latest.atNanos < RETURN_GAP.toNanos();
-            return (rested && !hasJustTakenOne) || terms.urgent;
+            // Without leads every node is at ease, and one that is full even so would hold all up for another half
+            // minute.
+            boolean isStillSlow =
+                    now - relievedNanos < FULL_REST.toNanos() && !load.get().hasProcessorForALead();
+            return (rested && !hasJustTakenOne && !isStillSlow) || terms.urgent;
         }
         Promise last = promised;
         boolean isComing = last.shardShare > 0 && last.shard != shard && now - last.atNanos < HAND_OVER.toNanos();

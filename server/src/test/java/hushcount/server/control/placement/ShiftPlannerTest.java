@@ -21,6 +21,7 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -139,6 +140,44 @@ class ShiftPlannerTest {
         machines.run(300);
 
         assertThat(machines.changes).isZero();
+    }
+
+    /** One that is 1.4 times slower is relieved only once it is over 70% busy. */
+    @ParameterizedTest(name = "{0} times slower at {1} of the whole rate")
+    @CsvSource({"1.4, 0", "1.4, 0.35", "1.2, 0.7"})
+    void aNodeThatIsOnlySomewhatSlowerKeepsItsWork(double slower, double load) {
+        UnevenMachines machines = even(10, USUAL);
+        machines.offered = load * machines.rate();
+        machines.speeds.put("n1", 1 / slower);
+        machines.run(1800);
+
+        assertThat(machines.changes).isZero();
+    }
+
+    @Test
+    void aNodeThatIsFarSlowerInEveryThirdMomentKeepsItsWork() {
+        UnevenMachines machines = even(9, USUAL);
+        machines.offered = 0.3 * machines.rate();
+        for (int moment = 0; moment < 200; moment++) {
+            machines.speeds.put("n1", moment % 3 == 0 ? 0.4 : 1);
+            machines.run(3);
+        }
+
+        assertThat(machines.changes).isZero();
+    }
+
+    @Test
+    void workStaysShiftedThroughTheSlowNodesRestart() {
+        UnevenMachines machines = even(9, USUAL);
+        machines.speeds.put("n1", 0.5);
+        machines.run(900);
+        machines.cluster.down.add("n1");
+        machines.run(15);
+        machines.cluster.down.clear();
+        for (int minute = 0; minute < 5; minute++) {
+            machines.run(60);
+            assertThat(leaders(machines.cluster)).doesNotContain("n1");
+        }
     }
 
     @Test
