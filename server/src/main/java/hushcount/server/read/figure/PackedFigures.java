@@ -2,13 +2,14 @@ package hushcount.server.read.figure;
 
 import hushcount.privacy.Interval;
 import hushcount.privacy.estimate.Estimate;
+import hushcount.privacy.estimate.NotedRefusals;
 import hushcount.privacy.estimate.TimingBias;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** Many figures in one array, which takes a third less heap than their objects and gives the collector nothing to copy. */
 final class PackedFigures {
-    static final int BYTES_EACH = 1 + 11 * Long.BYTES + 4 * Float.BYTES;
+    static final int BYTES_EACH = 1 + 11 * Long.BYTES + 8 * Float.BYTES;
 
     private static final int PRESENT = 1;
     private static final int ESTIMATED = 2;
@@ -45,7 +46,11 @@ final class PackedFigures {
                     .putFloat((float) estimate.timingBias().up())
                     .putFloat((float) estimate.timingBias().untimed())
                     .putDouble(estimate.refusedShare())
-                    .putDouble(estimate.weight());
+                    .putDouble(estimate.weight())
+                    .putFloat(estimate.noted().events())
+                    .putFloat(estimate.noted().noise())
+                    .putFloat(estimate.noted().usual())
+                    .putFloat(estimate.noted().stride());
         }
     }
 
@@ -81,6 +86,8 @@ final class PackedFigures {
                                 packed.getDouble(),
                                 (flags & UNBOUNDED) != 0,
                                 (flags & HOLDS_GUESS) != 0,
-                                (flags & WITHHOLDS_GUESS) != 0));
+                                (flags & WITHHOLDS_GUESS) != 0,
+                                new NotedRefusals(
+                                        packed.getFloat(), packed.getFloat(), packed.getFloat(), packed.getFloat())));
     }
 }
