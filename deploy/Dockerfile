@@ -7,5 +7,7 @@ RUN useradd --system --uid 10001 --user-group hushcount \
  && install -d -o hushcount -m 0700 /var/lib/hushcount \
  && hushcount train
 USER 10001
+# A connector keeps lost records in its working folder.
+WORKDIR /tmp
 EXPOSE 7700 7701 7702
 ENTRYPOINT ["hushcount"]

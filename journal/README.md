@@ -8,6 +8,9 @@ bug of the last round of testing: who found it, its cause, the fix and the test.
 | Part | File | Records |
 |---|---|---|
 | Bugs | [bugs-of-7.0.0.md](bugs-of-7.0.0.md) | What is fixed, open and unchecked |
+| | [bug-scripts-7.md](bug-scripts-7.md), [warnings-of-6.0.0.md](warnings-of-6.0.0.md) | The older bugs' scripts and new seeds, and the verdicts on the manual's warnings |
+| | [receipts.md](receipts.md), [watermarks.md](watermarks.md), [refused-listeners.md](refused-listeners.md) | Seeing a rollback, a producer's outage, and a crowd of fans |
+| | [excerpts.md](excerpts.md), [heap-budget.md](heap-budget.md), [slow-leaders.md](slow-leaders.md) | Going on past the memory, within the heap, and beside a slow node |
 | Privacy | [noise-shape.md](noise-shape.md) | Why the noise is a Haar tree and not a square-root factorization, and how it is derived |
 | | [privacy-over-many-days.md](privacy-over-many-days.md) | The bound over many days, the ceiling and the signed statement |
 | | [whole-catalogue.md](whole-catalogue.md) | Looking the whole catalogue up, stronger prices, and one threshold |

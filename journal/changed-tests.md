@@ -710,7 +710,7 @@ Looser with a sound reason:
 
 | Test | Change | Reason, and what is left open |
 |---|---|---|
-| `ConnectorTrial` | Duplicates may make up for events that were not counted | A lost answer's resend is a duplicate. **Still looser than needed:** any number of false duplicates passes. It could compare the published counts |
+| `ConnectorTrial` | Duplicates may make up for events that were not counted | A lost answer's resend is a duplicate. If any does, the published counts must now hold all events, within their noise |
 | PricesIT, PricesTest | The mean price may reach 2, not 1.3. An estimate's least reach is rounded down | Prices are stronger, and the reach is whole. PricesIT's floor has since risen to 1.31, which the old prices miss |
 | RecoverIT | After a restore, the challenge is refused, and no proof is tried | Proofs answer a challenge. One from before the restore is now tried after it again, and gets 401 |
 | BacklogsTest | It tests a pressure, not the decision to seek relief | Relief now comes later. ThrottleTest now holds the threshold between 1.55 and 1.65 |
@@ -732,7 +732,7 @@ Not read: new test files, apart from a few replacements' single cases; the bench
 
 Another model that had written none of it read the changes from `2bf76ef2` to `18130656` in existing tests, the simulation, the benchmarks' checks and `fixtures`. It also read six mended [bug scripts](bug-scripts-6.md),
 and the fault checker's changed rules. It ran nothing. No seed was swapped, and no passing test was disabled or marked as a known bug. Two new cases are known bugs: A910 and L1075.
-Of the remedies above, those for `ConnectorTrial` and LookUpsTest are not applied.
+Of the remedies above, that for LookUpsTest is not applied.
 
 One change was looser without a reason, and was taken back. The fault checker had excused acknowledgements that arrived after `abandon-day` had returned, if their request was sent before.
 That would have hidden [L1030](bugs/L1030.md), which is mended in the product.

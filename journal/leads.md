@@ -11,7 +11,7 @@ From models that tested or fixed 3.0.0. None is shown to be a bug, unless it say
 
 ## From 6.0.0's changes
 - [changed-tests.md](changed-tests.md) names two tests that are looser than needed, with remedies. Many new tests were never run against the code without their fix.
-- `PostgresIT` failed twice in three runs where a model of its noise gives 12%. On a real node of 6.0.0 with the test's old settings and events, 3 of 39 days had no ratio, each since a figure had no estimate: the day's events all come in one minute. That fits the model, and has nothing to do with the export. The two failures themselves were not traced.
+- `PostgresIT` failed twice in three runs where a model of its noise gives 12%. On a real node of 6.0.0 with the test's old settings and events, 3 of 39 days had no ratio, each since a figure had no estimate: the day's events all come in one minute. That fits the model, and has nothing to do with the export. The two failures' own logs are gone, but the test was run 14 more times at the commit on which it had failed. Two of those runs failed, both where it parses the null of that withheld ratio. In a third the node's first start stood still for two minutes, with no file written, on a machine that other tests were loading; that was not traced.
 - Not tried with `admin import`: a bucket beyond `--dry-run`. A day's minutes alone take about a minute, since the throw-away node waits for each release while caps may rise.
 - PostgreSQL's functions ran only on version 15. A race of two imports with a store can leave a day that neither may import.
 - `catalogue update` copies the whole file, a search of names reads every record (7 to 9 s for a million), and the export copies a changed catalogue whole.
@@ -63,7 +63,6 @@ From models that tested or fixed 3.0.0. None is shown to be a bug, unless it say
 - A registry's passing 401.
 - The change of a key that was played in its period's first hour lay up to 8% below its interval, in 8 of 80 readings of one run and 1 of 80 of another.
 - Seen in one run each: a rollup key that one region repeats lay above its interval, one that a light region plays lay below, and so did late keys of a region of five keys.
-- The bound on a group's refusals leaves out the tallies' sampling error, which may explain four misses on a day without noise.
 - Tops of 10,000 long keys reserve after they are fetched. `ShardRelease` holds a shard's listed keys on the heap unreserved, and `Catalogue.isFirstOfItem` is quadratic in an id's records.
 
 ## Fixes that no tester has tried to break

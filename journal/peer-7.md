@@ -10,8 +10,9 @@ The figures are thousands of events per CPU-second. Rows ran on different machin
 | The first speed work (78c2d27d) | 252, 266, 283 | 285, 280, 265 | 451, 392, 415 | 431, 369, 355 |
 | The same, going first (a7923008) | | | 441, 379, 418, 387 | 402, 368, 418, 409 |
 | All of it (e4907f37) | 239, 282, 288 | 283, 290, 284 | 418, 363, 416 | 431, 366, 388 |
+| With receipts, watermarks and excerpts (a7b19a6d), light only | 252, 274, 293 | 285, 273, 259 | | |
 
 The second row looked like a loss with heavy listeners, in all three pairs. But the generator, whose code is the same, took 6 to 14% more time in those runs too. So the host had slowed, and with the order swapped the medians were 402 and 406.
-The last row differs by less than the runs' spread. The first row's host was busy until the last run.
+The last two rows differ by less than the runs' spread. The first row's host was busy until the last run.
 
 **Twice Flink was not attempted.** An event's cost lies mostly in the ledger's stored form, which was to stay: [full-pipeline.md](full-pipeline.md#the-roofline-and-what-stands-in-the-way). The profile of a real server is [flat](one-beat.md).

@@ -3,6 +3,8 @@
 A model that wrote none of the code listed these for 4.0.0, from the project's brief and the manual, and went through the list again once the manual had been rewritten. Each heading links to the exact wording.
 A test was matched to a promise by the manual or by its methods' names, and was not read through. **Unchecked** marks what no test or run was found for.
 
+It has not been made again since. The later promises, on imports, PostgreSQL, the store's marks, ceilings and rolling upgrades, were checked by the testers of [6.0.0](fault-checks-6.md) and [7.0.0](bugs-of-7.0.0.md), and `StoredFormatsIT` opens every released format.
+
 | Check | Is |
 |---|---|
 | Record | [The checker](../bench/faults/README.md#the-checker), which records what clients send and get while real nodes fail. `FaultsIT` runs it. |

@@ -69,3 +69,31 @@ To check the tests, three bugs were planted in turn: no gate, votes below the fl
   both silent and still counting votes after the voter has restarted. It needs a group of five. [Since fixed](bugs/L27.md).
 - A damaged last entry of the log, or a blank sector in its last write, cannot be told from a torn write. Other copies cover it; a one-node cluster loses it. [Since fixed](bugs/L17.md).
 - The soak test stops nodes by cutting their network and closing them. Power cuts are imitated only by editing files.
+
+## Why nothing can vouch for two disks after a power cut
+
+After a power cut that one node of three does not survive, its shards wait for `admin declare-dead` ([H37](bugs/H37.md)). The question for 7.0.0 was whether the store, or other nodes' records, could give that word. **They cannot, unless every acknowledgement waits for more than a majority.** A model worked this out, and no other has read it yet.
+
+Take replicas `a`, `b` and `c`, of which `a` leads, and two histories.
+
+| | The first | The second |
+|---|---|---|
+| Entry 100 | Nobody has written it. | `a` and `c` sync it, and its events are acknowledged. It has not reached `b`. |
+| Then | The power fails. | The power fails, before any other message has arrived. |
+| `a` | Returns with its disk | Returns with an image of its disk from just before entry 100 |
+| `b` | Returns with its disk | Returns with its disk |
+| `c` | Is dead | Is slow to return |
+
+The second is within the fault model: one disk is old, and one node is away. In both, the disks of `a` and `b`, those of all nodes outside the group, and the store hold the same bytes, and `c` is silent.
+So any rule that reads only those does the same in both. If it goes on, it loses entry 100 in the second. If it waits, it waits for ever in the first.
+
+| Assumption | What dropping it takes | Why not |
+|---|---|---|
+| Nothing but `a` and `c` knew of the entry when it was acknowledged. | Each acknowledgement waits for a third record: on `b`, on a node outside the group, or in the store. | With `b`, every slow follower delays verdicts, and a dead one stops them until a record elsewhere leaves it out. That is another replication protocol. An outside witness needs its own quorum and gate, and a cluster of three has none. The store is optional, and may be down. |
+| An old image looks like the original. | A counter outside the disk that every sync raises, as in a TPM | Such counters are far too slow, and most machines have none. A copied *folder* is noticed already, but an image of the whole disk is not. |
+| The rule reads only the cluster. | Producers show their receipts. | A producer that has gone shows none, and silence proves nothing. |
+
+**Records that lag only narrow the gap.** Suppose that each node tells the others, or the store, every second how far its disk has come. An image older than that record is then found out, but one from the last second is not.
+And if `b` was cut off or down before the power failed, its record is as old as that. Going on would turn a wait into a silent loss in those cases, which weakens the gate. It was not built.
+
+So the operator's word stays. It adds the one fact that the cluster cannot have: that nobody has put an old image back.

@@ -36,3 +36,4 @@ These are `plan`'s rules on its default sample, for one-core machines with 4 GiB
 **The first aim is missed by 7%.** The second is met only while the rollups' own keys are left out. A sample of a tenth the size chose 20,000 points and gave 237 and 441, with a factor that was then 4% higher.
 
 Since then the figures are 204 and 399. With disks of any size `plan` still gives 204, so memory binds, and packed effects on the disk do not help. No saving of memory was found, and the aim stays missed by 2%.
+[The memory that a busy node really has](excerpts.md#the-memory-that-a-busy-node-has) then raised the first to 270.

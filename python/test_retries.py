@@ -6,6 +6,7 @@ import ssl
 import subprocess
 import tempfile
 import threading
+import time
 import unittest
 from datetime import datetime, timezone
 from decimal import Decimal
@@ -57,17 +58,22 @@ class Retries(unittest.TestCase):
     ) -> str:
         bodies: list[list[bytes]] = []
         self.bodies = bodies
+        receipts: list[str | None] = []
+        self.receipts = receipts
 
         class Scripted(BaseHTTPRequestHandler):
             def do_POST(self) -> None:
                 status, body = answers[len(bodies)]
                 if self.headers.get("Hushcount-Run", run) != run:
                     status, body = 503, {}
+                receipts.append(self.headers["Hushcount-Receipt"])
                 bodies.append(self.rfile.read(int(self.headers["Content-Length"])).splitlines())
                 self.send_response_only(status)
                 self.send_header("Content-Type", "application/json")
                 if isinstance(body, dict) and "write_offs" in body:
                     self.send_header("Hushcount-Write-Offs", body["write_offs"])
+                if isinstance(body, dict) and "receipt" in body:
+                    self.send_header("Hushcount-Receipt", body["receipt"])
                 if names:
                     self.send_header("Hushcount-Nodes", names)
                     self.send_header("Hushcount-Run", run)
@@ -102,6 +108,17 @@ class Retries(unittest.TestCase):
 
         self.assertEqual([verdict.status for verdict in client.send(EVENTS)], ["late", "capped", "late"])
         self.assertEqual(self.bodies[2], self.bodies[0][:1])
+
+    def test_a_receipt_is_shown_until_a_newer_one_comes(self) -> None:
+        counted = {"results": [{"status": "counted", "minute": "2026-03-05T12:00:00Z"}]}
+        first, second = ({"results": counted["results"], "receipt": receipt} for receipt in ("first", "second"))
+        client = self.client((200, first), (503, {}), (200, second))
+
+        client.send(EVENTS[:1])
+        time.sleep(1)
+        client.send(EVENTS[:1])
+
+        self.assertEqual(self.receipts, ["none", "first", "first"])
 
     def test_a_late_event_of_an_erased_day_may_have_counted(self) -> None:
         client = self.client((207, {"results": [{"status": "late", "may_have_counted": True}, {"status": "late"}]}))

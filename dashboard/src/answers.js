@@ -87,3 +87,6 @@ export const isDoubtful = ({ quality }) =>
 
 /** @param {Answer | undefined} answer */
 export const isDelayed = (answer) => answer?.quality.startsWith("delayed") ?? false;
+
+/** @param {Answer | undefined} answer */
+export const isIncomplete = (answer) => answer?.quality.endsWith("incomplete") ?? false;

@@ -64,7 +64,13 @@ export const readFresh = async (url) => (await request(url)).json();
 const remembered = new Map();
 const rowsOfListeners = new WeakSet();
 
-export const forgetAnswers = () => remembered.clear();
+let rememberedFor = "";
+
+/** @param {string} state all that can change what a published minute reads as */
+export function rememberAnswersFor(state) {
+  if (state !== rememberedFor) remembered.clear();
+  rememberedFor = state;
+}
 
 /**
  * Where a key counts each listener once, that count is the answer. Its estimate is of events, which is another question.
@@ -83,7 +89,7 @@ async function inItsUnit(response) {
 export const countsListeners = (row) => rowsOfListeners.has(row);
 
 /**
- * Reads something published. That changes only with the catalogue, so recent answers are used again.
+ * Reads something published. Recent answers are used again.
  * @param {string} url must name its minute or day, never "latest"
  * @param {object} [body]
  */

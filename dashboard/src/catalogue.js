@@ -1,11 +1,9 @@
 // What the operator's catalogue says of a track comes with its rows: title, artist, album and label.
 import { FILTER, linkTo, setting } from "./address.js";
-import { forgetAnswers, readFresh, urlOf } from "./api.js";
+import { readFresh, urlOf } from "./api.js";
 import { byId, el, say, showLinks } from "./dom.js";
 
 const GROUPS = ["artist", "album", "label"];
-
-let lastSeen = "";
 
 /**
  * Unlike a release, the catalogue can be replaced at any time.
@@ -13,8 +11,6 @@ let lastSeen = "";
  */
 export async function checkCatalogue() {
   const catalogue = await readFresh(urlOf("catalogue"));
-  if (JSON.stringify(catalogue) !== lastSeen) forgetAnswers();
-  lastSeen = JSON.stringify(catalogue);
   const conditions = Object.entries(catalogue.where ?? {}).map(([name, values]) => `${name} ${values.join(" or ")}`);
   byId("scope").hidden = conditions.length === 0;
   say("scope", `Only ${conditions.join(", ")}`);

@@ -1,7 +1,7 @@
-import { isDelayed, qualityOf } from "./answers.js";
+import { isDelayed, isIncomplete, qualityOf } from "./answers.js";
 import { byId, el, fill, say } from "./dom.js";
-import { formatNumber, standsClear } from "./figures.js";
-import { BAR_REACH_MINUTES, columnsOf, isMidHour } from "./columns.js";
+import { formatNumber } from "./figures.js";
+import { BAR_REACH_MINUTES, columnsOf, isMidHour, whiskerOf } from "./columns.js";
 import { DAY, formatClock, HOUR } from "./time.js";
 import uPlot from "./uPlot.esm.js";
 
@@ -68,6 +68,7 @@ function createPlot() {
         line({ stroke: "transparent" }),
         line({ stroke: "transparent" }),
         line({ fill: ink("ink-delayed"), width: 0 }),
+        line({ fill: ink("ink-incomplete"), width: 0 }),
         line({ stroke: ink("ink-count"), width: 1.75 }),
       ],
       bands: [{ series: [4, 5], fill: () => (bars ? "transparent" : ink("ink-band")()) }],
@@ -88,9 +89,8 @@ function drawWhiskers(chart) {
   const width = Math.round(1.5 * devicePixelRatio);
   chart.ctx.save();
   chart.ctx.fillStyle = ink("ink-count")();
-  points.forEach(({ today }, minute) => {
-    // Around an empty hour, a whisker would look like a spike. Its grey bar says enough.
-    if (!today || !standsClear(today) || !isMidHour(minute)) return;
+  points.map(whiskerOf).forEach((today, minute) => {
+    if (!today || !isMidHour(minute)) return;
     const top = chart.valToPos(Math.min(today.high, chart.scales.y?.max ?? 0), "y", true);
     const left = Math.round(chart.valToPos(minute, "x", true) - width / 2);
     chart.ctx.fillRect(left, top, width, chart.valToPos(today.low, "y", true) - top);
@@ -205,6 +205,7 @@ export function showChart(dayPoints, hourly) {
   say("legend-line", quantity);
   say("legend-bar", quantity);
   byId("legend-delayed").hidden = !points.some(({ answer }) => isDelayed(answer));
+  byId("legend-incomplete").hidden = !points.some(({ answer }) => isIncomplete(answer));
   byId("legend-gap").hidden = !points.some(isGap);
   byId("legend-unfinished").hidden = points.every((point) => !point.unfinished);
   byId("legend-yesterday").hidden = points.every((point) => !point.yesterday);

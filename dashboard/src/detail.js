@@ -169,6 +169,7 @@ function caveatsFor({ view }, { key, today, yesterday, soFar, lastHour, hourly }
     isSaturated(newest, "count") &&
       standsClear(count) &&
       "This is the count after caps. It leaves out any events that they refused, since those could not be estimated.",
+    newest?.incomplete && "Some of this day is incomplete: an unknown number of its events were lost on their way.",
     [soFar, lastHour, ...(hourly ? today : [])].some((row) => row?.delayed) &&
       "The feed was delayed: many events count in a later period than their own. A rise or fall there may be the feed's.",
   ];

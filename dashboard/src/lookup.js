@@ -48,7 +48,10 @@ async function lookUp(scene, largestRows) {
       choices.querySelectorAll("a").forEach((link) => link.addEventListener("click", revealDetail));
       return fill(note, `Which ${subjectOf(scene.view)} do you mean?`, choices);
     }
-    if (idOfKey(key) !== idOfKey(typed)) fill(note, "That was taken for another spelling. ", asTyped);
+    const subject = subjectOf(scene.view);
+    const byTitle = new Map([...key, [subject, detailOf(scene, candidates[0]?.row, "title")]]);
+    if (![key, byTitle].map(idOfKey).includes(idOfKey(typed)))
+      fill(note, "That was taken for another spelling. ", asTyped);
     noteAddress = linkTo({}, key);
     location.assign(noteAddress);
     revealDetail();

@@ -1,5 +1,5 @@
 import { linkTo, setting } from "./address.js";
-import { Problem } from "./api.js";
+import { Problem, readFresh, rememberAnswersFor, urlOf } from "./api.js";
 import { loadBreakdowns, showBreakdowns } from "./breakdowns.js";
 import { loadSpent, showBudget } from "./budget.js";
 import { checkCatalogue } from "./catalogue.js";
@@ -71,13 +71,14 @@ async function loadRankingPage(scene) {
   let charted = await keyToChart(scene, entries);
   let refusal = "";
   /** @param {unknown} error */
-  const ifOutOfScope = (error) => {
-    if (!(scene.chosen && error instanceof Problem && error.status === 404)) throw error;
+  const ifRefused = (error) => {
+    // The key lies outside the token's scope, or is the name of several albums.
+    if (!(error instanceof Problem && (error.status === 400 || (scene.chosen && error.status === 404)))) throw error;
     [charted, refusal] = [undefined, error.message];
     return undefined;
   };
   const [detail, breakdowns] = charted
-    ? await Promise.all([loadDetail(scene, charted).catch(ifOutOfScope), loadBreakdowns(scene, charted)])
+    ? await Promise.all([loadDetail(scene, charted).catch(ifRefused), loadBreakdowns(scene, charted)])
     : [];
   return (largestRows) => {
     showLookUp(scene, largestRows, refusal);
@@ -101,7 +102,11 @@ async function refresh() {
   try {
     const minute = minuteToShow(address, latestMinute());
     if (minute !== undefined) {
-      const question = { address, minute, catalogue: await checkCatalogue() };
+      const [catalogue, incidents] = await Promise.all([checkCatalogue(), readFresh(urlOf("incidents"))]);
+      // Any release can end an embargo, or show that an earlier hour was delayed.
+      const state = JSON.stringify([latestMinute(), catalogue, incidents]);
+      rememberAnswersFor(state);
+      const question = { address, minute, catalogue, state };
       if (JSON.stringify(question) !== JSON.stringify(shown)) await answer(question, isWanted);
     }
     if (isWanted()) say("problem", "");

@@ -9,13 +9,12 @@ const MOST_CREDITS = 3;
 const SEARCH_MILLIS = 60_000;
 
 /**
- * Each that has exactly this name, and the id if there is one. An embargo may end with any release, so the answer is remembered
- * for just one.
- * @type {(scene: Scene, column: string, named: import("./profile-address.js").Named) => Promise<Name[]>}
+ * Each that has exactly this name, and the id if there is one.
+ * @type {(column: string, named: import("./profile-address.js").Named) => Promise<Name[]>}
  */
-export async function namesakesOf({ minute }, column, { name, id }) {
+export async function namesakesOf(column, { name, id }) {
   const url = urlOf("catalogue/names", { columns: column, name, ...(id && { id }) });
-  return (await read(`${url}#${minute}`)).names;
+  return (await read(url)).names;
 }
 
 /**
@@ -59,19 +58,21 @@ export const listOfNames = (names, linkOf) =>
 const linkToName = (found) => linkToProfile(found.column, found, []);
 
 let searched = "";
+let searchedFor = "";
 let searching = Promise.resolve();
 
 /**
- * A search of a large catalogue takes seconds, so the ranking does not wait for it, and a new release does not repeat it.
+ * A search of a large catalogue takes seconds, so the ranking does not wait for it.
  * One runs at a time, and those that typing has overtaken are never sent.
  * @param {Scene} scene
  */
-export function showNamesFound({ search, columns, catalogue }) {
-  const question = JSON.stringify([search, columns, catalogue]);
+export function showNamesFound({ search, columns, state }) {
+  const question = JSON.stringify([search, columns, state]);
   if (question === searched) return;
   searched = question;
   const groups = groupsAmong(columns);
-  fill(byId("names-found"));
+  if (search !== searchedFor || groups.length === 0) fill(byId("names-found"));
+  searchedFor = search;
   if (!search || groups.length === 0) return;
   searching = searching.then(async () => {
     if (question !== searched) return;
@@ -79,6 +80,6 @@ export function showNamesFound({ search, columns, catalogue }) {
       (names) => (names.length > 0 ? ["Pages in the catalogue", listOfNames(names, linkToName)] : []),
       (error) => [`The catalogue could not be searched. ${error.message}`],
     );
-    if (question === searched) fill(byId("names-found"), ...content);
+    if (search === searchedFor) fill(byId("names-found"), ...content);
   });
 }

@@ -18,7 +18,7 @@ const COLUMNS = "by,name,id,title,part,figure,low,high,quality,unit,only,first_m
  * @param {Figures} figures
  */
 function rowsOf({ narrowed }, figures) {
-  const { subjects, breakdowns, hourly, source } = figures;
+  const { subjects, breakdowns, hourly, aligned, source } = figures;
   const only = Object.entries({ ...narrowed, ...(source.type && { type: source.type }) });
   /** @type {(by: string, subject: Figures["subjects"][0], row: Row | undefined, answer?: Answer) => object} */
   const line = (by, { name, id, title }, row, answer = answerOf(row, "change")) => ({
@@ -39,7 +39,8 @@ function rowsOf({ narrowed }, figures) {
     ...drawn.subjects.flatMap((one) =>
       one.periods.map((row) => ({
         ...line(hourly ? "hour" : "day", one, row, answerAsDrawn(row, "change", drawn.estimated)),
-        part: row.period_start,
+        // Such a series was asked in a zone that only serves to cut it at the release.
+        part: aligned && one.releasedAt ? formatMinute(parseMinute(String(row.period_start))) : row.period_start,
       })),
     ),
     ...breakdowns.flatMap(({ id, rows }) =>
@@ -63,7 +64,14 @@ function rowsOf({ narrowed }, figures) {
  */
 export function offerProfile(profile, figures) {
   const { kind, narrowed, subjects, from, to } = profile;
-  const parts = [kind, ...subjects.map(({ title }) => title), ...Object.values(narrowed), from, "to", to];
+  const parts = [
+    kind,
+    ...subjects.flatMap(({ title, id }) => [title, id ?? ""]),
+    ...Object.values(narrowed),
+    from,
+    "to",
+    to,
+  ];
   byId("profile-download").onclick = () => {
     const rows = /** @type {Record<string, import("./csv.js").Cell>[]} */ (rowsOf(profile, figures));
     const file = new Blob([csvOf(COLUMNS.split(","), rows)], { type: "text/csv" });

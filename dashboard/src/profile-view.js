@@ -10,7 +10,7 @@ import { listOfNames } from "./names.js";
 import { isPlaceField, nameOfValue } from "./places.js";
 import { readsAsNoise } from "./profile.js";
 import { linkToComparison, lineOf, withoutProfile } from "./profile-address.js";
-import { showDays, watchDays } from "./profile-days.js";
+import { showDays, watchZone } from "./profile-days.js";
 import { offerProfile } from "./profile-download.js";
 import { showTrends } from "./trends.js";
 import { formatClock, formatDay, formatExactLength } from "./time.js";
@@ -26,7 +26,7 @@ let drawnAddress = "";
 
 export function watchProfile() {
   aim(/** @type {HTMLAnchorElement} */ (byId("profile-back")), () => linkTo(withoutProfile()));
-  watchDays();
+  watchZone();
 }
 
 /** @param {import("./dom.js").Child[]} note */
@@ -64,7 +64,7 @@ export function showProfile(profile, largestRows) {
   showCompare(profile, largestRows);
   showSources(profile);
   // Each figure names its own days, so it may stay while other days are refused.
-  const address = linkTo({ from: "", to: "" }) + JSON.stringify(scene.catalogue);
+  const address = linkTo({ from: "", to: "" }) + scene.state;
   const stays = !figures && address === drawnAddress;
   say("days-note", profile.refusal + (stays ? " The figures have not changed." : ""));
   if (stays) return;
@@ -118,6 +118,8 @@ function noteOn({ scene, figures, rollupRefusal }) {
       `This rollup is published ${source.view.publish}, and counts through ${formatDay(source.minute)} ${formatClock(source.minute)} UTC.`,
     subjects[0]?.unknown && readsAsNoise(subjects[0].name),
     missing > 0 && `Up to ${formatExactLength(missing)} have no release, and are left out.`,
+    subjects.some(({ periods }) => periods.some((row) => row.change_incomplete)) &&
+      `Some ${hourly ? "hours" : "days"} are incomplete: an unknown number of their events were lost on their way.`,
     subjects.some(({ periods }) => periods.some((row) => row.delayed)) &&
       `The feed was delayed in some ${hourly ? "hours" : "days"}, so a rise or fall there may be the feed's.`,
   ]

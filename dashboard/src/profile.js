@@ -72,7 +72,7 @@ export const readsAsNoise = (name) =>
  * @param {Named} named
  */
 export const meaningsOf = async (scene, kind, named) =>
-  kind === subjectOf(scene.view) ? [] : namesakesOf(scene, kind, named);
+  kind === subjectOf(scene.view) ? [] : namesakesOf(kind, named);
 
 /**
  * @param {Omit<Topic, "subjects">} topic

@@ -93,7 +93,7 @@ async function creditsAmong(scene, rows, row) {
   const { group } = scene;
   if (!group || !row[group] || rows.every((other) => other === row || other[group] !== row[group])) return "";
   const id = String(row[`${group}_id`]);
-  const [found] = await namesakesOf(scene, group, { name: String(row[group]), id });
+  const [found] = await namesakesOf(group, { name: String(row[group]), id });
   return (found && creditsOf(found)) || id;
 }
 
@@ -127,9 +127,14 @@ export function showRanking(scene, entries, charted) {
   period.show(scene);
   showGroups(scene);
   const sums = entries.some(({ row }) => row.listed_only) ? " A sum without an upper end may lack unlisted keys." : "";
+  const byName = scene.group === "album" && !scene.columns.includes("album_id");
+  const namesakes = byName ? " The catalogue has no album_id, so a row is all albums of its name." : "";
   const values = entries.flatMap(({ answer }) => answer?.value ?? []);
   const inOrder = values.every((value, place) => value <= (values[place - 1] ?? value));
-  say("counted", whatIsCounted(scene.view) + sums + (inOrder ? "" : " The order is that of the counts after caps."));
+  say(
+    "counted",
+    whatIsCounted(scene.view) + sums + namesakes + (inOrder ? "" : " The order is that of the counts after caps."),
+  );
   byId("windows").hidden = !rising;
   const missing = entries[0]?.row.missing_minutes;
   const compared = entries.some(({ comparison }) => comparison);

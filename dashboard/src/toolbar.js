@@ -1,7 +1,8 @@
 import { CHOSEN, linkTo, setting } from "./address.js";
 import { read, readRows, refusalOf, urlOf } from "./api.js";
 import { groupsAmong } from "./catalogue.js";
-import { byId, el, fill, inputById, keep, say, showLinks } from "./dom.js";
+import { dateField } from "./date-field.js";
+import { byId, el, fill, inputById, keep, showLinks } from "./dom.js";
 import { idOfView, nameOfView, subjectOf, valueOf, viewsOf } from "./keys.js";
 import { nameOfValue } from "./places.js";
 import { withChosenFilter } from "./profile-address.js";
@@ -44,28 +45,23 @@ export function watchToolbar() {
       search.focus();
     }
   });
-  inputById("day").onchange = chooseDay;
-  addEventListener("hashchange", () => say("day-note", ""));
 }
 
-/** Whether the node is being asked about the day in the field. */
-let isDayChecked = false;
+let today = "";
 
-/** A day without counts leaves the page as it is. Each digit of a year that is being typed gives such a day. */
-async function chooseDay() {
-  const field = inputById("day");
-  const { value: day, max: today, validity } = field;
-  if (validity.badInput) return;
-  const address = location.hash;
-  isDayChecked = true;
-  const refusal = !validity.valid
-    ? `There are no counts for ${day}.`
-    : day && day !== today && (await refusalOfDay(day));
-  isDayChecked = false;
-  if (day !== field.value || address !== location.hash) return;
-  say("day-note", refusal ? `${refusal} The counts below are of ${setting("day") || today}.` : "");
-  if (!refusal) location.assign(linkTo({ day: day === today ? "" : day }));
-}
+/** A day without counts leaves the page as it is. */
+const showInField = dateField(
+  "day",
+  "day-note",
+  () => `The counts below are of ${setting("day") || today}.`,
+  async (day) => {
+    const address = location.hash;
+    const refusal = day && day !== today ? await refusalOfDay(day) : "";
+    const isStillAsked = day === inputById("day").value && address === location.hash;
+    if (!refusal && isStillAsked) location.assign(linkTo({ day: day === today ? "" : day }));
+    return refusal;
+  },
+);
 
 /**
  * Any other failure is left to the page, which then meets it too.
@@ -76,20 +72,10 @@ const refusalOfDay = (day) =>
     .then(() => "", refusalOf)
     .catch(() => "");
 
-let dayAsked = "";
-
-/**
- * A date that is being typed is left alone until another day is asked for.
- * @param {number | undefined} latest
- */
+/** @param {number | undefined} latest */
 export function showDay(latest) {
-  const field = inputById("day");
-  const today = latest === undefined ? "" : formatDay(latest);
-  const day = setting("day") || today;
-  if (field.max !== today) field.max = today;
-  const isTyped = field === document.activeElement || isDayChecked;
-  if (field.value !== day && (day !== dayAsked || !isTyped)) field.value = day;
-  dayAsked = day;
+  today = latest === undefined ? "" : formatDay(latest);
+  showInField(setting("day") || today, today);
 }
 
 /** @param {Scene} scene */

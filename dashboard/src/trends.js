@@ -71,7 +71,7 @@ export function showTrends(figures) {
   const { names, rows, places } = periodsOf({ ...figures, subjects });
   say(
     "trends-legend",
-    `${estimated ? "Estimated events" : listeners ? "Listeners, each once a day," : "Count after caps"} per ${hourly ? "hour" : "day"}, with 95% intervals. A ring marks a period that is unfinished or was delayed.${estimated ? " A gap is a period without an estimate: point at it for its count." : ""}${aligned ? " Each starts at its own release, so the dates set only how many days are shown." : ""}`,
+    `${estimated ? "Estimated events" : listeners ? "Listeners, each once a day," : "Count after caps"} per ${hourly ? "hour" : "day"}, with 95% intervals. A ring marks a period that is unfinished, delayed or incomplete.${estimated ? " A gap is a period without an estimate: point at it for its count." : ""}${aligned ? " Each starts at its own release, so the dates set only how many days are shown." : ""}`,
   );
   const frame = byId("trends");
   const size = () => ({ width: frame.clientWidth, height: frame.clientHeight });

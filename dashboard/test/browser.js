@@ -56,6 +56,16 @@ export const shows = (page, selector, text) => page.locator(selector, { hasText:
 /** @type {(page: Page, name: string) => Promise<void>} */
 export const follow = (page, name) => page.getByRole("link", { name, exact: true }).click();
 
+/**
+ * Types key by key, from a field's start.
+ * @type {(page: Page, label: string, text: string, delay?: number) => Promise<void>}
+ */
+export async function typeOver(page, label, text, delay = 0) {
+  await page.getByLabel(label).blur();
+  await page.getByLabel(label).focus();
+  await page.keyboard.type(text, { delay });
+}
+
 /** @type {(page: Page, label: string) => Promise<void>} */
 export async function startDownload(page, label) {
   if (!(await page.getByLabel(label).isVisible())) await page.getByText("Download", { exact: true }).click();

@@ -1,7 +1,7 @@
 // The pages of albums, artists and tracks, on a cluster without noise. Two albums come out a day apart, at 05:00 UTC.
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { alter, download, follow, PHONE, shows, startDashboard } from "./browser.js";
+import { alter, download, follow, PHONE, shows, startDashboard, typeOver } from "./browser.js";
 
 const { cluster, open } = await startDashboard(
   `privacy.epsilon = 1e7\nestimate.share = 0\nrollups = [{key = ["track"], share = 0.2}, {key = ["track", "type"], share = 0.2}]`,
@@ -77,7 +77,7 @@ test("takes any days in any time zone, and says what has no release", async () =
   await shows(page, "#profile-totals .value", /^1,200$/);
   await shows(page, "#profile-note", "3 days have no release");
   await shows(page, "#profile-totals", "from 2026-02-28 to 2026-03-06, less 3 days without counts");
-  await page.getByLabel("Time zone").selectOption("America/New_York");
+  await typeOver(page, "Time zone", "America/New_York\n");
   await shows(page, "#profile-totals .value", /^1,600$/);
   await page.locator("#trends").press("ArrowLeft");
   await shows(page, "#trends-readout", /^03-06Ada 1,600 /);
@@ -103,7 +103,7 @@ test("reaches past the UTC day from which it was opened", async () => {
   await shows(page, "#figures", "23:00 through 23:59");
   await follow(page, "Ada");
   await shows(page, "#profile-totals .value", /^1,200$/);
-  await page.getByLabel("Time zone").selectOption("America/Los_Angeles");
+  await typeOver(page, "Time zone", "America/Los_Angeles\n");
   await shows(page, "#profile-totals .value", /^1,600$/);
   await shows(
     await open({ day: "2026-03-05", page: "artist", name: "Bo", to: "2026-03-06" }),
@@ -157,7 +157,7 @@ test("keeps its figures, and names the field at fault, when a wrong day is typed
   const stays = () => shows(page, "#profile-totals", /1,200.*from 2026-03-05 to 2026-03-06/);
   await stays();
   await page.getByLabel("First day").fill("1927-03-05");
-  await shows(page, "#typed-day-note", "The first day must be a date from 1971-01-01 to 2026-03-07");
+  await shows(page, "#profile-from-note", "First day: 1927-03-05 is not a date from 1971-01-01 to 2026-03-07");
   await page.getByLabel("First day").fill("2026-03-07");
   await shows(page, "#days-note", /not after the last.*figures have not changed/);
   await stays();
@@ -166,23 +166,9 @@ test("keeps its figures, and names the field at fault, when a wrong day is typed
   assert.equal(await page.locator("#profile-from:focus").inputValue(), "2026-03-05");
   for (const day of ["2026-03-09", "20277-03-06"]) {
     await page.getByLabel("Last day").fill(day);
-    await shows(page, "#typed-day-note", "The last day must be");
+    await shows(page, "#profile-to-note", /^Last day: .* is not a date from/);
     await stays();
   }
-});
-
-test("takes a zone as it is typed, under its present name", async () => {
-  const page = await open({ page: "artist", name: "Ada" });
-  await shows(page, "#profile-totals", "1,600");
-  // The browser forgets what was typed after a second's pause, so the slash is tried by itself.
-  const isTakenAway = await page
-    .getByLabel("Time zone")
-    .evaluate(
-      (list) => !list.dispatchEvent(new KeyboardEvent("keydown", { key: "/", bubbles: true, cancelable: true })),
-    );
-  assert.equal(isTakenAway, false);
-  for (const zone of ["Asia/Kolkata", "Asia/Kathmandu", "Europe/Kyiv"])
-    assert.deepEqual(await page.getByLabel("Time zone").selectOption(zone), [zone]);
 });
 
 test("goes back to the ranking without the country that a track's page brought along", async () => {

@@ -30,8 +30,8 @@ test("keeps its numbers, and says whose they are, when a day without counts is t
   const page = await open({});
   await shows(page, "#key-name", "New Song");
   for (const [day, note] of Object.entries({
-    "2026-03-09": "no counts for 2026-03-09",
-    "0002-03-06": "no counts for 0002-03-06",
+    "2026-03-09": "2026-03-09 is not a date from",
+    "0002-03-06": "0002-03-06 is not a date from",
     "2020-03-06": "before the cluster was created",
   })) {
     await page.getByLabel("Day (UTC)").fill(day);

@@ -96,6 +96,8 @@ interface Question {
   address: string;
   minute: number;
   catalogue: Catalogue;
+  /** Changes with whatever can change the answers about a published minute. */
+  state: string;
 }
 
 /** What a question asks of its release. Whatever is read or drawn follows from this, never from the present address. */

@@ -22,3 +22,13 @@ Their movers are null as well.
 **Failed attempt.** Trusting the activity levels to rule heavy listening out kept more estimates. But they lag, and 4,000 heavy listeners' early hours were shown at a twelfth.
 
 **Test.** `EstimateErrorsTest`, on twelve draws that nothing was fitted to; `EstimatesIT`; the dashboard's `names.test.js`.
+
+## Crowds of fans, in 7.0.0
+
+**Found by** a second reading of the argument above, which holds for bots but not for a crowd. 1,000 fans' 15,000 plays read 6,120 (5,821 to 7,820).
+
+**Fix.** [Refused listeners by key](../refused-listeners.md), on days of the estimator's version 7. That track now reads "at least 5,924", and its control 15,095.
+
+**Tests.** `RefusedCrowdTest`, `RefusedCrowdsTest`, `RefusedListenersTest`, `SkipRateIT`. The old expected failure had one bot in a sample, who stood for 500. It failed before, and passes now.
+
+**Still open.** A crowd of which under about 300 are drawn is lost in the noise. `RefusedCrowdTest.soHasThatOfACrowdThatTheNoiseHides` has 150 fans, and is expected to fail. Four times the share would halve that number, for 3% more noise on every count.

@@ -12,6 +12,6 @@ Nothing new is stored. A new leader counts from the first unpublished minute, si
 
 **Cost.** It marks too much if the controller changes its leader while releases have long been withheld for another reason, or if producers catch up faster. An operator can remove such an incident.
 It marks too little if they are slower, or if a shard has a leader and answers `retry` for hours. Those are cases of [A910](A910.md).
-A clock that leaps marks nothing, and nor does a test clock. The first version did mark a leap, and so marked the script's control too. A machine that is suspended with its steady clock looks like a leap, so that outage is missed.
+A clock that leaps marks nothing, and nor does a test clock. The first version did mark a leap, and so marked the script's control too. A machine that is suspended with its steady clock looks like a leap, so that outage was missed, until [A3118](A3118.md) had leaps marked again.
 
 **Tests.** `OutagesTest`.

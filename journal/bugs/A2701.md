@@ -8,6 +8,6 @@
 
 **Fix.** `WatchLosses` judges a watched key by its watch's own end. If many events left the watch, a total or a period that reaches that end is `incomplete`. A total goes by its own release, so that its row never changes, unless it is [a day's last](A3115.md). One from before the backlog came has no mark, like any running total.
 
-**Cost.** Rows of the watch list always have the columns `incomplete` and `change_incomplete`. The mark follows everyone's delays, so it misses an outage of under 5% of all events. PostgreSQL's views know only incidents, and lack it.
+**Cost.** Rows of the watch list always have the columns `incomplete` and `change_incomplete`. PostgreSQL's views need no such mark, since the export refuses the watch list, as `PostgresIT` checks.
 
 **Tests.** `WatchedBacklogIT`.

@@ -19,4 +19,6 @@
 
 **Idea for the fix.** Sound files may lack their last line end, so it cannot be refused everywhere. Refuse such a row in a pipe whose earlier rows had line ends, if its last cell is read and is unquoted, with a habit that allows it. In a file, at least name the line.
 
-**Open, and no sound fix is known.** The cut input is byte for byte a sound file without its last line end, as editors save it and `cat` pipes it. Any rule that refuses the one refuses the other. NDJSON shows its cuts, and the manual says so.
+**Open.** The cut input is byte for byte a sound file without its last line end, as editors save it and `cat` pipes it. Any rule that refuses the one refuses the other. NDJSON shows its cuts, and the manual says so.
+
+A second reader accepted that, but not that no fix exists: both could be refused, with a habit that allows them. That would refuse every hand-saved file whose last column is an id or a key, to save one event for each cut. It was not built. `MisleadingInputTest` has the expected failure.

@@ -10,6 +10,8 @@
 
 **Cause.** `KeyJudge.showsValue` hides a track without a visible record from every scope. `/v1/incidents` then gives `where: {}`. But a scope that has no column of the catalogue reads that track's id and rows anyway, and a token without a scope is told it.
 
-**Open.** Nothing tells a scope by region from one by distributor, to which the id would name a rival's coming track (S2314). The tables mark too much, and never too little. A copy could match a digest of the id instead.
+**Fix.** Nothing tells a scope by region from one by distributor, to which the id would name a rival's coming track (S2314). So the id stays hidden, and the incident says that it concerns a track of which the token has no record. The views then mark only such tracks. A digest of the id would be exact, but lets a guess at it be tested without limit.
 
-**Test.** `CopiesTest.anEmbargoedTracksIncidentMarksNoOtherTrackOfARegionsCopy`, a `@KnownBug`.
+**Cost.** The token's other tracks without a record are marked too. 6.0.0's export ignores the new member, and marks all rows as before.
+
+**Tests.** `TablesTest.anIncidentOfATrackThatARegionsTokenMayNotBeToldMarksOnlyTracksWithoutARecord`, and the former expected failure in `CopiesTest`, which now asks for that member.

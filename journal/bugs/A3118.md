@@ -12,6 +12,9 @@
 
 **Idea for the fix.** Mark such minutes too. An operator can remove a false mark, while nobody notices a missing one.
 
-Open.
+**Fix.** The exception is gone: minutes that the clock skips are an outage like any other. The time since boot would tell a suspend from a leap on Linux, but not a paused virtual machine, and there is no need to tell them apart.
+A clock that leaps to the right time has refused those minutes' events as `early`, and one that leaps to a wrong time publishes them empty.
 
-The two cannot be told apart by these clocks, and [A2001](A2001.md)'s control leaps its clock. A fix would ask the time since boot, which goes on through a suspend. It has not been tried.
+**Cost.** A trial that skips hours by faking the system's clock gets incidents. A test clock still gets none.
+
+**Test.** `OutagesTest.aLeaderThatWasPausedOrSuspendedMarksThatTime`. `Outages` no longer sees the steady clock, so the test of the former exception is deleted.

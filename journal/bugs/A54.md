@@ -26,3 +26,5 @@ A node that was down while the controller lost its history names a possible loss
 **Tests.** `VerdictTotalsTest`.
 
 **The argument, checked** by a model that had not written it. It is L16's, and left out the same snapshots. Those now halt the cluster as copies do ([G2](G2.md)), so `abandon-day` names the loss. The rest is a stated limit.
+
+**In 7.0.0** a producer's [receipt](../receipts.md) halts such a cluster, and the totals of a day whose history was lost name a loss (`ReceiptsIT.aReceiptOverHttpOutlastsARestartAndThenShowsTheRollback`). The expected failure had no outside witness, so no fix could pass it, and it is gone.

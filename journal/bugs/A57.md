@@ -13,3 +13,5 @@
 **Cost.** Such a run is named as a loss even if it gave no verdict.
 
 **Test.** `VerdictTotalsTest.aRunThatCouldSaveNothingIsALoss`.
+
+**In 7.0.0** such a run gives no verdict: a node takes events only once its start is on a disk or known to its peers (`VerdictTotals.hasLeftATrace`). That costs a node whose disk takes no writes about 2 s. The test is `VerdictTotalsTest.aRunMayGiveNoVerdictUntilItsStartIsOnRecord`.

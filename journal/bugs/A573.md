@@ -43,3 +43,6 @@ The rule was taken back for half an hour, because `PostgresIT` had failed twice.
 A lower threshold only moves that edge, since any refused event may have been this key's. For a crowd too small to show in the tallies there is no fix, as for [A14](A14.md).
 
 **Tests.** `EstimateErrorsTest.soDoesAKeyOfASpansLastMinutesWhereAllRanOutTogether`, in which over 99% of the intervals missed before, and `DrySpellsTest`, whose `soItDoesWhereTheCrowdRanOutJustBeforeTheSpansEnd` is expected to fail.
+
+**In 7.0.0,** a key of the dry minutes has [refused listeners](../refused-listeners.md) and no count to explain them, so it loses its upper end. 5,000 plays that read 32 (4 to 48) now have none, and the expected failure passes.
+It takes some hundreds of listeners who are drawn on that key, and one who has been refused for long was drawn before. Such crowds are left to `DrySpells`, or are [A14](A14.md).

@@ -28,3 +28,13 @@ Whatever outlives the loss is already asked: a spared node, a witness or a store
 | Let readers report the newest minute that they have seen | Any analyst's token could then halt the cluster, and the report would mostly come after the second release. |
 
 `ControllerLeaderTest.norDoOldCopiesThatAreWronglyDeclaredMoved` is the expected failure.
+
+## In 7.0.0: the word is on record
+
+The second option above was wrong to say that the mark would say nothing: it says which days an auditor must ask about. `OperatorsWord` keeps each day that `begin`, `declare-moved`, `skip-store-check` or an earlier date for `abandon-day` lets go on,
+and the first day after `declare-controller-lost`. Backups carry them. The budget lists them as `days_on_operators_word` and is not `complete`, and the statement marks each.
+They are not among the unrecorded days, since those also bar imports. A running producer's [receipt](../receipts.md) now contradicts a wrong `declare-moved`, which answers the last option: no token can forge one.
+
+**Cost.** The total so far is never `complete` again after such an order, also a right one. That includes the first start from a join secret. Nothing is recorded before `finalize`.
+
+**Tests.** `ControllerBackupTest.aDayThatRestsOnAnOperatorsWordIsNamedAlsoAfterATotalLoss`, and `ControllerLeaderTest.norDoOldCopiesThatAreWronglyDeclaredMoved`, whose producer now shows a receipt.

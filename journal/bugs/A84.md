@@ -28,3 +28,11 @@ One change let the interval allow for the caps having refused all events that th
 Widening only the upper end, or only by what the estimate's own interval cannot explain, has not been tried.
 
 **Tests.** `DailyEstimatorTest.anIntervalHoldsOnceListenersStayWithOneArtist` is expected to fail. The fix has `CatalogueRollupsIT.keptSharesOfADayWithTwiceTheEventsGiveNoEstimateJustAsNoneDo`.
+
+## In 7.0.0
+
+**Heavier listening.** `DailyEstimator.growth` is the day's events over the table's, less 0.05 for the sample's error, and at least 1. Only the upper end is multiplied by it, and only under version 7 of the estimator.
+Test: `DailyEstimatorTest.heavierListeningWidensOnlyTheUpperEnd`, with 22% more events. The weeks of the table above were not run again.
+
+**Habits.** A daily rollup with kept shares has [refused listeners](../refused-listeners.md). 64,000 plays that read 32,000 to 36,714 now read "at least 32,000", and the control 64,000 to 73,428.
+The expected failure gave the estimator only a count, so no fix could pass it. `anIntervalHoldsOrEndsOnceListenersStayWithOneArtist` replaces it, and goes through the real caps and noise.

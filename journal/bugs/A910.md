@@ -39,3 +39,12 @@ Two tests give noise two chances: about one period in 8,000 where it was one in 
 
 **Tests.** `WholeDayTest` resends every event at every step over three midnights. `JudgingTest` and the simulation run whole days beside plain ones. `IncompleteFiguresTest`, `IncidentsTest`, `DelayedFeedIT`, `deploy/alerts-test.yml`.
 `DelayedFeedIT.aTotalWhoseBacklogWasRefusedIsMarkedWithoutAnOperator` is expected to fail.
+
+## In 7.0.0
+
+Producers now send [watermarks](../watermarks.md), and the cluster marks what turns late before a known source has passed it. That covers the Kafka connector, the Java client and `send` of a pipe.
+
+**Still open.** The case that first showed the bug in 6.0.0 sends each hour, and then the backlog, as a file of its own. The cluster sees the same runs of `send` whether or not a second producer is down, and only the events differ.
+So no mark that is independent of events can appear there, and the same holds for the expected failure above, whose client runs all along. Only the ledger's private sample of late events would cover them. It has not been built.
+
+**Tests.** `SourceWatchTest`, `TopicBacklogTest`, `ConnectorIT.theTimeThatAStoppedConnectorHasLetTurnLateIsMarkedEvenIfNobodyListened`, and `DelayedFeedIT.aPipeThatIsKilledHasItsEveningMarkedButProducersThatRunOrEndHaveNot`, which is that case with a producer that the cluster can know.

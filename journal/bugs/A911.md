@@ -22,3 +22,6 @@ Taking the two errors as independent, with Fieller's formula, was a third narrow
 **What is left.** With those 1,000 listeners among 40,000 others, the skips read 1,974 to 2,149 for 3,000, so the rate misses too. That is [A14](A14.md): nothing shows on which key a few listeners' refusals lie.
 
 **Tests.** `SkipRateIT`, `SkipRatesTest`, `RatioTest`.
+
+**In 7.0.0,** [refused listeners](../refused-listeners.md) show that it is the skips which are refused. They lose their upper end, and there is no rate. `SkipRateIT` has 3,000 such listeners among 40,000 others.
+One refusal each is drawn only once in 12, so under the default noise it takes some thousands of them; fewer are [A14](A14.md).

@@ -29,3 +29,5 @@
 They now get an eighth, for 10 s after a ledger that the node leads has given no prompt verdict for a second. Its effect on the waits has not been measured.
 
 **Tests.** `ChartsTest`, `ReadPaceTest` and `TurnsTest`. Only the benchmark shows the waits.
+
+**In 7.0.0** this is still open. The counters' scans and large look-ups rank with the verdicts, and no share of the processor holds them back. A run of the benchmark on a machine with a load of over 400 did not get its nodes started.

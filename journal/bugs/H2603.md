@@ -13,6 +13,6 @@
 - Counters close only as many minutes ahead as a sixteenth of the free disk holds.
 - Their checkpoints, merges and scratch files claim their room above the floor that is kept for the logs, and otherwise fail as on a full disk. So the controller lives, and `add-node` can be given.
 
-**Costs and limits.** An outage of the store stops intake after about half as many rows. In the script that was at 11.9 of 16 million events, with 430 MiB free. The counters' journal and a closed day's archive claim no room yet.
+**Costs and limits.** An outage of the store stops intake after about half as many rows. In the script that was at 11.9 of 16 million events, with 430 MiB free.
 
 **Tests.** `CapacityTest.theReserveKeepsRoomForWhatCountersWillMakeOfTheWaitingRows`, `OutboxTest.onAShortDiskEachTrimFreesTheRowsThatASnapshotHolds`, `DeferredMergeTest.neitherAMergeNorACheckpointTakesTheRoomThatIsKeptForTheLogs`.

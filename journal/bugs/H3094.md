@@ -12,3 +12,6 @@
 **Cost.** While a zone is away, one full survivor stops all events until its counter replicas have moved.
 
 **Tests.** `LedgerServiceTest.noMoreKeysAreAcknowledgedThanAbsentCountersHaveRoomForAndMinutesStillClose` has the line, and `CounterRoomTest` the rule.
+
+**Why no limit would do better.** The full node could be allowed rows for as long as its memory stops growing. But real traffic always brings new keys, so that only moves the limit, and uses the room that is kept for rows on their way.
+Since [H2650](H2650.md), listeners no longer make a node full, so this takes keys that fill a third of its memory, long after the first warning.

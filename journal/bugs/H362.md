@@ -12,6 +12,9 @@
 
 **What is left.** Earlier runs had waits of 13 and 44 s once that disk was in every majority. A trace of its syncs showed the log's waiting behind a checkpoint's files and the counters' journal, at 5 s for each 2 MiB. That is the disk's own time.
 
-**Cost.** A slow disk that then hangs slows its shards for up to 20 s more.
+**Longer fits, mended in 7.0.0.** A follower whose fits were over 20 s apart still counted as stalled each time. It now has twice its last gap, up to two minutes. When it stops for the second time, its speed is measured over the first gap too, so the pace need not wait for the next fit.
+`soDoesOneWhoseFitsAreHalfAMinuteApart` was a known bug, and passes unchanged. That was not run on a real disk.
+
+**Cost.** A slow disk that then hangs slows its shards for up to 20 s more, or twice its last gap.
 
 **Test.** `SlowFollowersTest.oneThatWorksInFitsSetsThePaceToo`.

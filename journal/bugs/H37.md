@@ -21,6 +21,8 @@ But a failed leader's memory is not: it knows whether it committed the entry. It
 
 **What is left** is a stated limit: the failed replica was a follower, or its process has restarted too, so that only the disks can speak. `admin declare-dead` is the way out.
 
+The same holds for a power cut that one node does not survive. [Neither the store nor other nodes can vouch](../restart-gate.md#why-nothing-can-vouch-for-two-disks-after-a-power-cut) for the two disks that are left.
+
 **Cost.** Two small calls every 0.7 s from a replica that nobody calls.
 
 **Tests.** `OrdealsTest`, now on all its seeds; `FaultDuringRestartTest` on Ratis, where the returning disk is old; `TestimonyTest`. `theyDoSoIfOnlyTheFailingDiskHasTheNewestEntry` shows the third fix.

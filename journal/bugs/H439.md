@@ -15,4 +15,6 @@
 
 **What is left.** The follower lacked 1.2 MiB, and shared its 100 KB a second among three ledgers and its counters. Its speed shows only when a batch is answered, which on such a link can take longer than the 20 s that count as a stall.
 
+In 7.0.0 [a stall's time grows with the follower's gaps](H362.md).
+
 **Cost.** A very slow member stays a voter, and so slows its shards for longer.

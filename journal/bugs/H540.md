@@ -10,6 +10,9 @@
 
 **Cost.** If every node has a broken link, all may stay ready, as with full disks.
 
-**Still open.** Three one-way cuts in a ring make all three nodes unready: the only peer that answers each one cannot call it, and seems sound.
+**The ring, mended in 7.0.0.** Three one-way cuts in a ring made all three nodes unready: the only peer that answers each one cannot call it, and seemed sound.
+A node that misses a live peer now defers to a peer that misses it only if that one's id is less. So one stays ready. A test tries all 27 ways in which each of three nodes misses one other at most.
+
+**A stopped copy.** Plain `/readyz` gave 200 after 30 s although a ledger's replica could not start, so a rolling restart went on. Such a node now answers as with `sound=true`: 503, unless no peer is sound either (`HealthTest`).
 
 **Tests.** `SoundnessTest`.

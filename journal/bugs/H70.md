@@ -12,6 +12,8 @@
 
 **What is left.** Each try fills the disk for a moment, in which another group's write can fail. The failure is told by the system's words, so with translated messages the replica restarts as before.
 
+Known issues once listed it beside [H37](H37.md), as a double fault that needs `declare-dead`. Nothing above is one.
+
 **Cost.** On a full disk an erasure can wait those minutes although its snapshot would fit by now.
 
 **Test.** `FullDiskTest`, for the restart. The wait was seen only on the real node, since a test cannot set the free room.

@@ -10,3 +10,6 @@
 | Once a queue was a quarter full, every listener got 200 events a second, however many were as busy. A backlog of a few listeners then took minutes. | A listener may also have a 32nd of all events. | `ProposerTest` |
 
 The last cause fits the wait of 184 s that was seen, but that run was not repeated.
+
+**In 7.0.0** the limits of the heap [add up to less than the whole](../heap-budget.md), which `HeapSharesTest`, `AdmissionTest` and `LruCacheTest` show. The counters' journal and archives claim their room on the disk (`MinuteFileTest`),
+and the rows of a withheld release are limited (`CounterRoomTest`).

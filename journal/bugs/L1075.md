@@ -18,5 +18,6 @@ Without an id, the bookmark no longer vouches for anything. Where a group has lo
 That costs a false gap after offsets have merely expired on such brokers. `--until-end` takes the ends again whenever it begins partitions there.
 `CommitReasonsTest.soItIsWithoutTopicIds` is the former expected failure, and passes. So do the script and its control.
 
-**Still open:** on such a broker, offsets that outlive their topic ([L2901](L2901.md)'s trigger) are trusted. `withoutTopicIdsAnOffsetThatOutlivesItsTopicIsNotTrusted` is the expected failure.
-A fix would keep the last record's hash in the commit, and read that record again at each assignment. It has not been tried.
+On such a broker, offsets that outlived their topic ([L2901](L2901.md)'s trigger) were still trusted. Now each commit there names the offset and checksum of a record that was read. `Landmarks` reads it again at each assignment and before each commit, and begins the partition anew if it has changed.
+That costs a fetch for each partition and second, on those brokers alone. If Kafka has deleted the record, nothing can tell: the gap is then reported from the old offset on, and not at all if the new topic begins exactly there.
+`withoutTopicIdsAnOffsetThatOutlivesItsTopicIsNotTrusted` is the former expected failure.

@@ -14,3 +14,5 @@ for the left-out member when only half of the voters are intact and all of those
 and the soak test gives the order only when the gate names this reason.
 
 **Tests.** `CopiedFolderTest.declaringADeathDoesNotCoverAnOldCopy` and `ShrinkTest.aRestartedVoterBesideAnEmptiedOneWaitsForTheLeftOutMember`.
+
+**In 7.0.0** `declare-dead` voids no [receipt](../receipts.md). So if it goes on from an image, or with `--moved` from an old copy, a running producer's receipt names a place that the shard has skipped, and the cluster halts. That follows from the rule for any rollback, and was not run with this order.

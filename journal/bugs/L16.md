@@ -45,3 +45,5 @@ A model that had not written it found it sound for what it says, and wider than 
 - A witness of 1.0.0 records no identity, but is replaced whole every minute. So a copy that kept its times was born after it was last written, and now does not vouch (`WitnessTest.aCopyOfFormatOneThatKeptItsTimesDoesNotVouch`).
 
 The rest is a stated limit. It has no fix on the nodes, but one outside them: a record in a store that is not rolled back with them.
+
+**In 7.0.0** producers are that record: see [receipts](../receipts.md). What is left is a rollback that no running producer has seen the other side of. `ReceiptsIT.soDoesTheNextRunOfACommandThatHasSentEvents` is the expected failure.

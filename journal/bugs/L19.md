@@ -17,3 +17,5 @@ to it, one node has failed.
 **Tests.** `LedgerServiceTest.givesNoVerdictWhileItsViewIsTooOldToShowThatTheShardIsStillItsOwn`, `WritingOffTest`.
 
 **In 7.0.0,** with a store, such a majority halts at its first release after the survivor's `take-over-store`, which is the last step of `recover` ([N2504](N2504.md)). Without a store nothing has changed.
+
+Without a store, the budget now names the first day after that order as [resting on the operator's word](A65.md). A majority that runs on for longer spends more days than that one. No fence can reach it, as above.

@@ -17,3 +17,5 @@ the cluster publishes on, and the images are put back. Both now start with the s
 No option helps the open minute's events, short of writing each batch to the store. What limits the harm is the new salt: a second release costs a second budget, and shows no exact difference.
 
 **Test.** `ControllerLeaderTest.withAStoreTheyHaltTheCluster` and `noReleaseIsPublishedBeforeTheStoreHasItsMark`.
+
+**In 7.0.0** the open minute's events have a witness too: producers' [receipts](../receipts.md), which the two runs above do not share. The loss halts the cluster and is named. The simulation's `OPEN_MINUTE_PUT_BACK` is the test.

@@ -16,3 +16,6 @@
 **Cost.** Without a backup, other settings can be repeated only after the halt, so after 23:00 UTC the next day is planned without them.
 
 **Test.** `HaltRulesTest`, which is seeded: orders, a rollback, more orders, and a restore.
+
+**What is left.** After an `abandon-day` by hand, and before the restore, an update is taken again and outranks the backup's catalogue. `recover` leaves only moments for that. The cluster would have to know whether a backup is still to come, which no order tells it yet.
+`HaltRulesTest.anUpdateBetweenTheAbandonmentAndTheRestoreDropsNoEarlierOne` is the expected failure.

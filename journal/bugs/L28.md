@@ -26,3 +26,24 @@ A group that restarts without one node has no time for 5 s. Erasure can be late,
 **The argument, checked** by a model that had not written it. The nodes read the same only if they read nothing but the time. The kernel also says whether a time daemon has set the clock, and the commonest case is machines that boot from a wrong
 hardware clock. A node that has just started now says so, and clocks that were never set count only as far as the latest set one (`ClockLeapTest.twoClocksThatStartAheadAndWereNeverSetDoNotOutvoteOneThatWas`).
 The cost: if the only set clock is slow, events get `retry` until another is set. For clocks that are all set, or all unset, the argument holds, and is a stated limit.
+
+## In 7.0.0: a start with clocks far apart
+
+The argument above assumed that one slow clock must cost nothing. That was our own choice: a release may wait, and a closed minute cannot be opened again.
+
+**Fix.** While no node of a group has kept an agreed time, a clock that is over five minutes ahead of another counts only as far as that one (`SampledClock`). The time is then disputed, so events that seem early or late get `retry`.
+The earlier clock's silence does not end this. It ends when the clocks agree, or when the operator gives the time with `admin clock`, which has the nodes whose clocks show it keep it.
+A clock that is behind the last release is surely slow, and is passed over. So is any slow clock when the cluster is created.
+
+| Option | Verdict |
+|---|---|
+| No time at all until the clocks agree | No order could be given either, and the right clock would serve no events. |
+| Take a minute's silence of the earlier node as the operator's word | A crash or a long pause would then publish the empty hours. |
+| A new command | `admin clock` was refused on the real clock, and says the same thing. |
+| Let producers' clocks decide | A token could then move the cluster's time. |
+
+**Cost.** After a start of most nodes, one clock that is slow by over five minutes, but by less than the outage, holds events and releases back until someone acts. A running cluster is as before.
+
+**What is left.** Wrong clocks that no right one contradicts: all are ahead, the cluster goes on without the right node ([L3500](L3500.md)), or most creep.
+
+**Tests.** `ClockLeapTest.twoOfThreeNodesThatAllStartWithClocksAheadMoveNoTime`, which was the expected failure, and the three after it.

@@ -20,5 +20,17 @@
 
 **Fixed in part.** Without kept refusals, the connector fails once 100 records in a row were early, and does not commit the batch that shows it. `UploaderTest.manyEarlyEventsInARowAreNotFinalButAStrayOneIs` failed before.
 
-**Still open.** Fewer than that, or early records among others, are refused and counted in the totals, and the offsets pass them, as they do `late` ones. `norAreAFewThatWouldCountAMinuteLater` is the expected failure.
+**Then still open.** Fewer than that, or early records among others, are refused and counted in the totals, and the offsets pass them, as they do `late` ones. `norAreAFewThatWouldCountAMinuteLater` is the expected failure.
 A whole fix would hold such records and send them again, with the partition's offset kept behind them.
+
+**The rest.** Without `--refused` or `--refused-topic`, the connector now keeps every `late`, `early` and `invalid` record in a file in its working folder, and syncs that before it commits. If it cannot, it fails, and as a rule at its start ([N3540](N3540.md)). The other guards stay.
+
+| Option | Why not |
+|---|---|
+| Fail at the first such record | One phone's stray time would stop everybody's counts. That is also a breach of the proof's assumption about producers. |
+| Refuse to start without a place for refusals | It would stop every such connector at its upgrade. |
+| Hold early records, and send them again | One with a far time would hold its partition's offset for good. |
+
+**Cost.** The file names listeners, and grows until someone empties it. An early record is kept, and is not sent again by itself.
+
+**Tests.** `UploaderTest.aConnectorKeepsEveryRecordThatItPassesUncountedButNoCappedOne` and `andNeitherStartsNorPassesOneIfItCannotKeepThem` replace the expected failure, which demanded that the connector stop.

@@ -21,6 +21,8 @@ A second fault showed once on the way. `CatalogueEndpoints.upload` checks `--des
 
 **Fix.** A catalogue of another field is refused while the stored one has an edition that a retained day was counted with. `remove --forget` is the explicit way to give those up.
 
-**Still open.** Editions of two fields cannot be kept side by side, and a catalogue of a new key field is refused until a day with that field is planned. Neither loses anything in silence.
+A field that only the settings have is accepted too, so the first day of a new key can have its catalogue (`CatalogueTest.aCatalogueMayDescribeAFieldThatOnlyTheSettingsHaveYet`).
+
+**A limit that stays.** Editions of two fields cannot be kept side by side. That loses nothing in silence.
 
 **Test.** `HistoryTest.aCatalogueOfAnotherFieldDoesNotDropAnEditionThatADayNeeds`.

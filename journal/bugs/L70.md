@@ -32,3 +32,8 @@ The first to come back asked the leader for entries, and that read cost the last
 **Cost.** A storing copy with a bad sector is reported by `status`, but refilled only at its next start or load.
 
 **Test.** `FileWatchTest.noCopyIsGivenUpWhileReadsFailOnAllNodes`. On three real nodes the same faults now stop no ingest and lose none of the 4,000 events.
+
+## In 7.0.0
+
+The watch has the kernel drop a file's pages before it reads the file through, so it reads the disk. `SystemCallsTest` shows that they go. Rot beneath a warm cache was not staged.
+A lagging follower's entries may then come from the disk too. What is left is the loss of every copy within one round of checks, which is outside the fault model: no copy remains to mend from.

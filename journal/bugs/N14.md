@@ -33,3 +33,19 @@ So `LeftKeys` links to each key first, and overwrites it once no folder has it a
 **Memory.** A log without a leader kept its uncommitted entries cached in plain. Each day's erasure now empties that cache (`EncryptedLogTest`). The heap's garbage is not overwritten.
 
 **Tests.** `KeyErasureTest`, `RememberedHorizonTest`, `HorizonTest`, `OlderDayTest`, and `LeaderlessErasureIT` on real processes.
+
+## In 7.0.0
+
+**A node that restarts alone** now goes by its own clock after five minutes, if a time daemon has set it. The kernel's word tells a long outage from a clock that is ahead, as in [L28](L28.md).
+A misled daemon can then erase that copy early, and the others refill it. The test is `RememberedHorizonTest.aloneItAlsoEndsADayThatPassedWhileItWasDownIfItsClockIsSet`, which was the expected failure.
+
+**A node that is down** was to be covered by wrapping each day's keys under one that the controller's members hold in shares, two of which open it. That cannot keep the other promises in a cluster of three:
+
+1. If one node is dead, one is emptied and the third has restarted, `declare-dead` loses nothing (`DeadPeerIT`). The day goes on, so the survivor knows each listener's spending and ids.
+2. All that it had was its own disk and the order, which holds no secret. So that disk alone yields the day's listeners.
+3. A stopped disk does not change. Whoever has it after the horizon can set a clock back, and do the same.
+
+So a stopped disk is unreadable only if that recovery is given up. [The experiment](../../experiments/key-shares) took the survivor's keys away in that drill, as one share would. After `declare-dead` the cluster took no events for the two minutes that the test waits. It ran once.
+We keep the recovery, since losing a day is worse than a disk that the operator must wipe. The shares themselves were not built, and this argument has had no second reader.
+
+**Not tried.** The argument does not cover nodes outside the controller, in clusters of more than five. Their keys could be wrapped under one that each of the controller's members has whole. Such a node could then read its log only once a member has answered, which would slow every start.

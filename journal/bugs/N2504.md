@@ -17,7 +17,10 @@
 
 **Cost.** A third round trip for each release. A mistaken takeover halts the live cluster, and so can whoever may write to the bucket, since claims are not signed. `take-over-store` ends that without loss.
 
-**What is left.** A recovered cluster counts as a rehearsal until `take-over-store`, and publishes without marks meanwhile, while `status` and `recover` report a failure. Before `finalize` a replaced cluster still acknowledges events, since 6.0.0 cannot read the hold.
+**What is left.** Before `finalize` a replaced cluster still acknowledges events, since 6.0.0 cannot read the hold, and a recovered one still passes for a rehearsal.
+
+**Second fix.** A recovered cluster counted as a rehearsal until `take-over-store`, and published without marks meanwhile. Its releases now wait for that order, or for `rehearsal` in `recover`, which used to do nothing and is now on record.
+The cost is a withheld release if the operator has left out the last step. The test is `StoreCareTest.aClusterThatDoesNotHaveTheFolderPublishesOnlyAsARehearsalAndLeavesNoMark`.
 
 **Tests.** `OneBudgetTest`, which is seeded, `ControllerLeaderTest.aReplacedClusterPublishesNothingUntilItTakesItsFolderBack` and `ObjectStoreIT.aClusterWhoseFolderIsTakenOverHaltsUntilItTakesItBack`.
 

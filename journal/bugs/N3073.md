@@ -12,4 +12,6 @@
 
 **Idea.** Without `from`, a cluster that may have forgotten days says `complete: false`, or says in a field of its own that earlier days are unknown.
 
-Open.
+**Fix.** That total says `complete: false` once the cluster may have forgotten days. **Cost.** It does so after any abandoned day too, as a range before the cluster already did.
+
+**Test.** `ControllerBackupTest.norIsTheTotalSoFarCompleteThen`.

@@ -7,6 +7,9 @@ That needs no overload, and the proof's list of shared limits did not name it. 6
 
 **Fix.** Nothing waits for the pace in a minute's last 100 ms. That costs a few small entries a minute.
 
-**What remains.** A part still waits for the entry in flight. In cells, a gateway gathers for 50 to 100 ms from its first request, and gathered in 6.0.0 too. That twin is **not mended**; the proof now lists it.
+**Its twin.** In cells, a gateway gathered for 50 to 100 ms from its first request, and only while it was crowded. Its rounds now go by the wall clock alone, every 80 ms, one of them 50 ms after busy producers' departures. That removed two pieces of state.
+By arithmetic, a lone producer in cells waits 40 ms longer on average, and a busy one as long as before. It was not timed.
 
-**Test.** `ProposerTest.thePaceHoldsNoPartPastTheEndOfItsMinute`, which failed without the fix.
+A part still waits for the entry in flight, which the proof lists.
+
+**Tests.** `ProposerTest.thePaceHoldsNoPartPastTheEndOfItsMinute` and `ForwarderTest.whenALetterLeavesDoesNotDependOnTheLettersBeforeIt` failed without the fixes.

@@ -34,3 +34,5 @@ On one node with a million such keys, the two releases after a restart took 1.7 
 **The argument, checked** by a model that had not written it. An image of memory does bring the tag back, but a machine that resumes from one usually finds its clock moved on, and L16's argument does not cover that. A leader now draws a new tag
 when its wall clock has moved by over 5 s between two looks (`ProposerTest.aLeaderThatResumesFromAnImageOfItsMemoryDrawsANewTag`). It has not run on a real virtual machine. Two resumes of one image differ only if the kernel reseeds its generator, as Linux does where the hypervisor tells it.
 With the clock rewound as well, only a fresh salt in every minute would help, at 100 times the cost of each value. That is a stated limit.
+
+**In 7.0.0** a producer's [receipt](../receipts.md) halts the cluster before the second release. What is left is [L16](L16.md)'s.

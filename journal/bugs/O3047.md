@@ -18,4 +18,8 @@ By reading, every period that reaches the day fails while an uninterrupted resto
 
 **Idea for the fix.** Stage such a day as an import does, and move `firstRetainedDay` only once its shards are in. Restore the newest expired day first, so that none lies in doubt behind it ([A61](A61.md)).
 
-Open. The fix needs a staged state for restores, which the counters must spare from the retention, and a new order of days. `ClosedDayTest.anErasedDayStaysPastTheRetentionUntilItsShardsAreIn` shows it.
+**Fix.** The plan still goes on record first, so the counters take and keep the shards. But readers go by `Schedule.firstReadableDay`, which moves only when the plan is sent again and every shard is in. `give-up-days` moves it too. The command restores the newest day first.
+
+**Cost.** One more request for each such day. It holds from `finalize` on.
+
+**Test.** `ClosedDayTest.anErasedDayStaysPastTheRetentionUntilItsShardsAreIn`, which was the expected failure.

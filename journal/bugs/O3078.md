@@ -12,4 +12,6 @@
 
 **Idea.** A restored day that is the lost cluster's first live one has no minutes before its own first.
 
-Open.
+**Fix.** No minute before a restored day's own first is in doubt, since a backup with other releases of that day would be refused. **Cost.** None.
+
+**Test.** `ClosedDayTest.theMinutesBeforeARestoredDaysFirstAreNotInDoubt`.

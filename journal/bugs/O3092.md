@@ -18,4 +18,8 @@
 
 **An idea for the rest.** Note in the audit log that leave was taken.
 
-Open.
+**Fix.** Once the former folder has the mark of a later minute, the audit log says that the move is finished, and no leader looks at that folder again.
+
+**Cost.** One more entry for each move. A folder that is emptied within a minute or two of the move, before that entry, is still claimed again.
+
+**Test.** `OneBudgetTest.aFormerFolderThatIsEmptiedAfterTheMoveStaysEmptyThroughARestart`.

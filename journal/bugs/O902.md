@@ -20,3 +20,6 @@ Naming no nodes after any abandonment would have needed no header, but would hav
 **What is left.** Older clients do not repeat the header, and the Java client got its own fix in [O1072](O1072.md). Two runs that abandoned the same day have the same first minute. This was not run with two real clusters.
 
 **Tests.** `OtherNodesTest.theLiveNodesRefuseAProducerThatARehearsalHasNamedThemTo`, `KnownNodesTest.onlyTheNodesThatAProxyNamedAreToldItsRun` and `test_a_rehearsals_events_do_not_go_on_at_the_live_nodes`.
+
+**In 7.0.0** each recovery draws a random number for its run (`Calendar.namingNewRun`), so two on one day differ. That holds from `finalize` on. The test is `ControllerLeaderTest.twoRecoveriesOfOneDayAreTwoRuns`.
+Clients before 6.0.0 remain: their route must name the nodes' addresses, and they repeat nothing that a live node could refuse. A rehearsal could only refuse them altogether, and it cannot tell itself from a real recovery.

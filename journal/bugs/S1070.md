@@ -33,7 +33,9 @@ The tables keep row security, without a policy, so that a broad grant gives no r
 
 So a label's query of one track in a view costs as much as one of all its tracks. `hourly_of` and `daily_of` take the track, and use its index: the same rows then took 26 ms for the small label and 142 ms for the large one, at a load of about 60.
 
-**What is left.** Any role can read each table's size and its numbers of rows and changes, and so count the embargoed records. Times and `EXPLAIN (BUFFERS)` depend on those sizes and on where a role's own rows lie. No way from
+**In 7.0.0.** Any role can read each table's size and its numbers of rows and changes, and so could count the embargoed records. Blanks of their mean width now fill them up to 1,024 or the next power of four, in the temporary table too. That takes up to three times their space. Their width and the indexes' sizes still tell a little.
+
+**What is left.** The same numbers of `label_rows` tell how many tracks the fetched labels have, and so how many are embargoed. Leaving those tracks out would take the upper end from the sums of every label that has a coming track. Padding that table, day by day, was not tried for lack of time. `TablesTest.norThoseOfALabelWhoseRowsAreFetched` is the expected failure. Times and `EXPLAIN (BUFFERS)` depend on those sizes and on where a role's own rows lie. No way from
 there to a hidden value is known, and none was searched for by measuring. Only PostgreSQL 15 was run.
 
 **Tests.** `TablesTest.noPlanTellsOfHiddenRows` failed for all three roles before. Three more cases there cover forged role names, prepared plans, broad grants and the embargo's partition.

@@ -10,6 +10,6 @@
 
 **Cause.** `CopyEndpoints.incidents` takes any `key`, also one that no day has. `CopiesTest` demands this answer for `?key=label,region`.
 
-**Idea.** Take `key` only if a day has it. The export keeps the marks of days that have expired.
+**Fix.** A key that no day has gives a token with a scope no incidents. The export keeps the marks of days that have expired, as before.
 
-Open.
+**Test.** `CopiesTest.anIncidentNamesNothingThatItsReaderMayNotSee`, which demanded the leak, now forbids it, and failed before.

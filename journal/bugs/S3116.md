@@ -12,6 +12,8 @@
 
 **Idea for the fix.** Go by the values: refuse a record without a date if an unread cell holds a date that is still to come.
 
-**Fixed in part.** A CSV row with an empty `released` and a value under a likely other name is refused. `EmbargoFailsShutTest.aNullDoesNotStandForADateUnderAnotherName` failed before.
+**Fix.** A CSV row with an empty `released` and a value under a likely other name is refused. A record that has no `released` at all is refused if any unread value, at any depth, starts with a date that is still to come.
 
-**Still open.** A first catalogue with its dates under a name such as `Release` or `rel_date`, or nested, is stored without dates, with only a note. No list of names is whole; refusing any unread column that holds coming dates would be.
+**Cost.** An undated catalogue with a column such as `licensed_until` must drop it, or gain an empty `released`. Dates in words, or as numbers of seconds, under an unlikely name are not recognised.
+
+**Tests.** `EmbargoFailsShutTest.aNullDoesNotStandForADateUnderAnotherName` and `aComingDateUnderAnyNameIsRefusedWhereThereIsNoReleased` failed before.

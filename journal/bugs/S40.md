@@ -41,3 +41,6 @@ With two of three first nodes replaced, marks would leave no majority, and so no
 
 **In 7.0.0** a cluster that has halted for a rollback or for copies serves no read to any token, and takes only a recovery's orders ([L2505](L2505.md)). That costs all reads until the halt ends, also after a mere move of all folders.
 Certificates, a join secret in use, and operators' tokens for those orders still work until the restore. `EndedAccessTest.noTokenReadsWhileARollbackMayHaveUndoneItsRevocation` is the test.
+
+A running producer's [receipt](../receipts.md) names the view that it was given under, so it shows a rollback that lost only a revocation. The old expected failure asked the rolled-back state to know of the revocation, which nothing can.
+`HaltRulesTest.aRevokedTokenThatCopiesHaveBroughtBackCannotEndTheHalt` takes its place. Its fix is to take the ways out only with `ca.key`. That was not built: every recovery would then need that key, also a plain move of folders.

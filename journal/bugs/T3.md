@@ -12,3 +12,5 @@
 brought the first two to 0.98 or 0.86, but left the third at 1.09. These simulated regions all have everyone's pace, so that would cost real ones.
 
 Under [version 4](../span-estimator.md), the worst of the three swings is 1.10 times the count's and the other two are below it. `RegionByRegionTest.itErrsByNoMoreThanTwoFifths` passes under it.
+
+In 7.0.0 there was no time for another attempt.

@@ -14,6 +14,7 @@ from dataclasses import dataclass
 from typing import Any
 from urllib.parse import SplitResult, urlsplit
 
+from ._receipt import Receipt
 from ._trust import Trust
 
 _CONNECT_SECONDS = 3
@@ -87,6 +88,7 @@ class Nodes:
         self._in_turn = self._given
         # Which run of the cluster a proxy stands for. A rehearsal names the live nodes, which refuse its run.
         self._run: str | None = None
+        self._receipt = Receipt()
 
     def tries(self) -> Iterator[None]:
         """Yields for each try, with growing pauses between them, until the patience has run out."""
@@ -159,8 +161,12 @@ class Nodes:
             }
             if (run := self._run) and url not in self._given:
                 headers["Hushcount-Run"] = run
+            if shown := path == "/v1/events" and self._receipt.to_show():
+                headers["Hushcount-Receipt"] = shown
             _write(connection, url.path.rstrip("/") + path, body, headers)
             response = connection.getresponse()
+            if shown and (newer := response.headers.get("Hushcount-Receipt")):
+                self._receipt.trade(shown, newer)
             # A node that refuses may be cut off, and know only of nodes that are long gone.
             if response.status // 100 == 2 and "Hushcount-Nodes" in response.headers:
                 if url in self._given:

@@ -15,6 +15,8 @@ spec:
       containers:
         - name: connector
           {{- include "hushcount.container" $ | nindent 10 }}
+          # Without --refused-topic, lost records are kept here for as long as the pod lives.
+          workingDir: /tmp
           args:
             - send
             - --kafka={{ .brokers }}

@@ -21,6 +21,7 @@ paths:
         Up to 100,000 events and 16 MiB. The body may have Content-Encoding gzip. Verdicts come with the header Hushcount-Write-Offs,
         whose text changes when an operator has given up acknowledged events. Sending those again counts none twice.
       parameters:
+        - {name: Hushcount-Receipt, in: header, description: "The last answer's header of this name, or none at first. A cluster whose disks were put back cannot honour it, and halts. Once a second is enough.", schema: {type: string}}
         - {name: refusals_ok, in: query, description: "Answer 200 in place of 207, for log shippers that would send again.", schema: {type: boolean, default: false}}
         - $ref: "#/components/parameters/csv"
       requestBody:
@@ -392,6 +393,7 @@ paths:
                         first_minute: {$ref: "#/components/schemas/Time"}
                         last_minute: {$ref: "#/components/schemas/Time"}
                         where: {type: object, additionalProperties: {type: string}}
+                        unrecorded: {type: string, description: "The catalogue's field, if its condition is left out because the token has no record of that value. No value with a record is meant."}
         default: {$ref: "#/components/responses/Problem"}
   /v1/days:
     get:
@@ -586,7 +588,7 @@ paths:
           in: path
           required: true
           schema:
-            enum: [clock, add-node, drain, retire-certificates, retire-join-secrets, show-upgrade, finalize-upgrade, begin-maintenance, end-maintenance, show-maintenance, add-incident, remove-incident, list-incidents, check-import, show-trouble, give-up, give-up-days, list-removed-nodes, declare-lost, declare-moved, skip-store-check, take-over-store, claim, begin, abandon-day, create-token, revoke-token, list-tokens, apply-config, show-config, audit-log]
+            enum: [clock, add-node, drain, retire-certificates, retire-join-secrets, show-upgrade, finalize-upgrade, begin-maintenance, end-maintenance, show-maintenance, add-incident, remove-incident, list-incidents, check-import, show-trouble, give-up, give-up-days, list-removed-nodes, declare-lost, declare-moved, skip-store-check, take-over-store, declare-rehearsal, claim, begin, abandon-day, create-token, revoke-token, list-tokens, apply-config, show-config, audit-log]
           example: clock
         - $ref: "#/components/parameters/ticket"
       requestBody:
@@ -997,7 +999,7 @@ components:
         earliness_seconds: {type: integer}
     Budget:
       type: object
-      required: [from, to, days, epsilon, delta, complete, unrecorded_days]
+      required: [from, to, days, epsilon, delta, complete, unrecorded_days, days_on_operators_word]
       additionalProperties: false
       properties:
         from: {type: string, format: date}
@@ -1010,6 +1012,10 @@ components:
         unrecorded_days:
           type: array
           description: Days that a lost cluster may have published, under settings that were lost with it.
+          items: {type: string, format: date}
+        days_on_operators_word:
+          type: array
+          description: Days that were published twice, each time under a whole budget, if an operator's order was wrong.
           items: {type: string, format: date}
     Status:
       type: object

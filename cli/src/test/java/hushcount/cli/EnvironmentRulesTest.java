@@ -26,9 +26,12 @@ class EnvironmentRulesTest {
 
     private static final DescribedPredicate<JavaClass> SIMULATED = resideInAnyPackage(
                     "hushcount.server..", "hushcount.client..")
-            .and(DescribedPredicate.not(nameMatching(".*\\.server\\.(raft|http|peer|tls|bucket)\\..*"
-                    + "|.*\\.node\\.(Node|NodeMetrics|ProducerPort)(\\$.*)?"
-                    + "|.*\\.client\\.(HushcountClient|NetworkTransport|HttpRoutes)(\\$.*)?")));
+            .and(
+                    DescribedPredicate.not(
+                            nameMatching(
+                                    ".*\\.server\\.(raft|http|peer|tls|bucket)\\..*"
+                                            + "|.*\\.node\\.(Node|NodeMetrics|ProducerPort)(\\$.*)?"
+                                            + "|.*\\.client\\.(HushcountClient|NetworkTransport|HttpRoutes|WatermarkTimer|Backpressure)(\\$.*)?")));
 
     private static final JavaClasses PROGRAM = ProgramClasses.ALL;
 

@@ -64,7 +64,7 @@ final class Dispatcher {
         Stamper stamper = new Stamper(producer);
         doors = new Doors(transport, inbox, clockMillis, producer);
         detours = new Detours(doors::ingest, node -> new Door(transport, inbox, clockMillis, node), inbox, clockMillis);
-        gathering = new Gathering(wallMillis);
+        gathering = new Gathering(wallMillis, Math.min(deadlineMillis, stuckAfterMillis));
         courier = new Courier(doors, detours, inbox, clockMillis, routes, stamper, gathering);
         fieldCheck = new FieldCheck(transport, inbox, routes, stuckAfterMillis);
         lanes = new Lanes(shards, stamper, fieldCheck);

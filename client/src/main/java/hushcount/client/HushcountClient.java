@@ -3,6 +3,7 @@ package hushcount.client;
 import hushcount.env.Environment;
 import hushcount.rpc.TrustedCertificates;
 import hushcount.wire.Verdicts;
+import hushcount.wire.Watermark;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -10,6 +11,7 @@ import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLContext;
@@ -27,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 public final class HushcountClient implements AutoCloseable {
     private final NetworkTransport transport;
     private final IngestEngine engine;
+    private volatile @Nullable WatermarkTimer watermarks;
 
     private HushcountClient(NetworkTransport transport, IngestEngine engine) {
         this.transport = transport;
@@ -76,15 +79,46 @@ public final class HushcountClient implements AutoCloseable {
         return send(buffer);
     }
 
+    /** Like {@link Builder#source}, for a producer that can see how far it has read. The client must be {@link Builder#oneOff}. */
+    public void readFrom(String source, Backlog backlog) {
+        startWatermarks(checkedName(source), backlog);
+    }
+
+    private synchronized void startWatermarks(String source, Backlog backlog) {
+        if (watermarks != null) {
+            throw new IllegalStateException("the client sends watermarks already");
+        }
+        WatermarkTimer timer = new WatermarkTimer(source, backlog, transport::watermark);
+        watermarks = timer;
+        timer.start();
+    }
+
+    private static String checkedName(String source) {
+        if (source.isEmpty() || !Watermark.isName(source)) {
+            throw new IllegalArgumentException("a source's name has 1 to 64 printable ASCII characters");
+        }
+        return source;
+    }
+
     /** Waits until all that was sent before has its verdicts, and their callbacks have returned. Not for callbacks. */
     public void flush() throws InterruptedException {
         engine.flush();
     }
 
+    /** Says that the program is failing, so that the cluster misses it after {@link #close} as if it had died. */
+    public void noteFailure() {
+        Optional.ofNullable(watermarks).ifPresent(WatermarkTimer::noteFailure);
+    }
+
     /** Stops without waiting. Events without a verdict get {@code retry}. */
     public void abort() {
         engine.close();
-        transport.close();
+        WatermarkTimer timer = watermarks;
+        if (timer == null) {
+            transport.close();
+        } else {
+            var unused = timer.end().thenRun(transport::close);
+        }
     }
 
     /** Flushes, also what callbacks send meanwhile, then stops. An interrupt makes it {@link #abort}. */
@@ -92,6 +126,7 @@ public final class HushcountClient implements AutoCloseable {
     public void close() {
         try {
             engine.drain();
+            Optional.ofNullable(watermarks).ifPresent(WatermarkTimer::endAndWait);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         } finally {
@@ -107,6 +142,7 @@ public final class HushcountClient implements AutoCloseable {
         private int memoryBytes = Limits.DEFAULT_MEMORY_BYTES;
         private @Nullable Duration deadline;
         private @Nullable Duration stuckAfter;
+        private @Nullable String source = "";
 
         private Builder() {}
 
@@ -150,6 +186,21 @@ public final class HushcountClient implements AutoCloseable {
             return this;
         }
 
+        /**
+         * Names the input, such as a queue, that fills while no producer of this name runs. The time that it has missed is then
+         * marked even if it was stopped on purpose.
+         */
+        public Builder source(String name) {
+            source = checkedName(name);
+            return this;
+        }
+
+        /** For a job that sends what it has and ends. The cluster then does not miss it if it dies. */
+        public Builder oneOff() {
+            source = null;
+            return this;
+        }
+
         /** Fetches the route. The exception says why each URL failed. */
         public HushcountClient connect() throws IOException, InterruptedException {
             Limits limits = new Limits(memoryBytes, deadline, stuckAfter);
@@ -167,8 +218,12 @@ public final class HushcountClient implements AutoCloseable {
             }
             NetworkTransport transport = new NetworkTransport(urls, tls(), token);
             try {
-                return new HushcountClient(
-                        transport, new IngestEngine(Environment.SYSTEM, transport, transport.bootstrap(), limits));
+                IngestEngine engine = new IngestEngine(Environment.SYSTEM, transport, transport.bootstrap(), limits);
+                HushcountClient client = new HushcountClient(transport, engine);
+                if (source != null) {
+                    client.startWatermarks(source, new Backpressure(engine));
+                }
+                return client;
             } catch (IOException | InterruptedException e) {
                 transport.close();
                 throw e;

@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,7 @@ public final class IngestEngine implements AutoCloseable {
     private final BlockPool blocks;
     private final int memoryBytes;
     private final Semaphore memory;
+    private final AtomicBoolean hasWaitedForMemory = new AtomicBoolean();
     private final Thread thread;
     private boolean stopped;
     private @Nullable IngestException failure;
@@ -85,8 +87,17 @@ public final class IngestEngine implements AutoCloseable {
         EventBuffer.Contents contents = events.contents();
         // A buffer larger than the limit goes alone.
         int charge = (int) Math.min(memoryBytes, Submission.memoryBytes(contents));
-        memory.acquire(charge);
+        // Unlike acquire, tryAcquire would pass those who wait.
+        if (memory.hasQueuedThreads() || !memory.tryAcquire(charge)) {
+            hasWaitedForMemory.set(true);
+            memory.acquire(charge);
+        }
         return submit(events, contents, charge);
+    }
+
+    /** Whether a sender has had to wait for memory since the last call. */
+    boolean takeWaitForMemory() {
+        return hasWaitedForMemory.getAndSet(false) || memory.hasQueuedThreads();
     }
 
     /** Waits until all that was sent before has its verdicts, and the callbacks on them have returned. */

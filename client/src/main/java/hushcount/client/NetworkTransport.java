@@ -1,5 +1,6 @@
 package hushcount.client;
 
+import hushcount.env.Environment;
 import hushcount.rpc.RpcConnection;
 import hushcount.rpc.RpcException;
 import hushcount.wire.ByteWriter;
@@ -9,6 +10,7 @@ import hushcount.wire.Ingest;
 import hushcount.wire.Payload;
 import hushcount.wire.RouteTable;
 import hushcount.wire.RouteTable.Node;
+import hushcount.wire.Watermark;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
@@ -31,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 final class NetworkTransport implements Transport, AutoCloseable {
     private static final Duration FIRST_ROUTE_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration ROUTE_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration WATERMARK_TIMEOUT = Duration.ofSeconds(3);
     /** The given URLs are asked now and then, in case every node that the route names has been replaced. */
     private static final int FETCHES_PER_URL_FETCH = 3;
     /** Each costs a handshake and a whole route, and a cluster's folder lists every node. */
@@ -40,10 +43,12 @@ final class NetworkTransport implements Transport, AutoCloseable {
     private final @Nullable SSLContext tls;
     private final HttpRoutes http;
     private final Map<Node, RpcConnection> connections = new HashMap<>();
+    private final ReceiptHolder receipts = new ReceiptHolder(Environment.SYSTEM, this::show);
     private Greeting greeting;
     private List<Node> nodes = List.of();
     private @Nullable RouteTable followed;
     private int turn = ThreadLocalRandom.current().nextInt(1 << 20);
+    private @Nullable Node watermarkTaker;
     private boolean closed;
 
     NetworkTransport(List<URI> urls, @Nullable SSLContext tls, String token) {
@@ -89,12 +94,12 @@ final class NetworkTransport implements Transport, AutoCloseable {
 
     @Override
     public CompletableFuture<byte[]> ingest(Node node, Payload request, Duration timeout) {
-        return connection(node).call(Ingest.METHOD, request, timeout);
+        return receipts.after(node, connection(node).call(Ingest.METHOD, request, timeout));
     }
 
     @Override
     public CompletableFuture<byte[]> relay(Node door, Payload envelope, Duration timeout) {
-        return connection(door).call(Envelope.METHOD, envelope, timeout);
+        return receipts.after(door, connection(door).call(Envelope.METHOD, envelope, timeout));
     }
 
     @Override
@@ -114,6 +119,46 @@ final class NetworkTransport implements Transport, AutoCloseable {
                                         .toByteArray(),
                                 ROUTE_TIMEOUT)
                         .thenApply(other -> other.length == 0 ? known : RouteTable.decode(other));
+    }
+
+    /** Any node passes it on, so it keeps to one until that fails. */
+    synchronized CompletableFuture<byte[]> watermark(byte[] encoded) {
+        Node node = watermarkTaker != null && nodes.contains(watermarkTaker)
+                ? watermarkTaker
+                : oneOf(connections.isEmpty() ? nodes : List.copyOf(connections.keySet()));
+        watermarkTaker = node;
+        return connection(node)
+                .call(Watermark.METHOD, encoded, WATERMARK_TIMEOUT)
+                .whenComplete((answer, failure) -> {
+                    if (failure != null) {
+                        passOver(node, failure);
+                    }
+                });
+    }
+
+    /** Every node of 6.0.0 refuses watermarks, which must not open one connection after another in a cluster with cells. */
+    private synchronized void passOver(Node failed, Throwable failure) {
+        boolean staysWithDoors = RpcException.is(RpcException.Kind.REMOTE, failure)
+                && connections.size() > 1
+                && !Objects.requireNonNull(followed).cells().isEmpty();
+        List<Node> others = new ArrayList<>(staysWithDoors ? connections.keySet() : nodes);
+        others.remove(failed);
+        watermarkTaker = others.isEmpty() ? failed : oneOf(others);
+    }
+
+    private static Node oneOf(List<Node> candidates) {
+        return candidates.get(ThreadLocalRandom.current().nextInt(candidates.size()));
+    }
+
+    private CompletableFuture<byte[]> show(Node node, byte[] receipt, Duration timeout) {
+        return connection(node).call(Ingest.RECEIPT_METHOD, receipt, timeout).exceptionallyCompose(failure -> {
+            if (receipt.length == 0 || !RpcException.is(RpcException.Kind.UNAUTHORIZED, failure)) {
+                return CompletableFuture.failedFuture(failure);
+            }
+            // The node checks the receipt, and hangs up.
+            RpcConnection once = new RpcConnection(node.address(), tls, Greeting.showing(receipt));
+            return once.call(Ingest.RECEIPT_METHOD, receipt, timeout).whenComplete((answer, refusal) -> once.close());
+        });
     }
 
     /** A connection greets with the same words each time that it dials, so a new run takes new ones. */
@@ -140,6 +185,7 @@ final class NetworkTransport implements Transport, AutoCloseable {
     @Override
     public synchronized void follow(RouteTable route) {
         followed = route;
+        receipts.follow(route);
         nodes = route.nodes();
         Set<Node> gone = new HashSet<>(connections.keySet());
         nodes.forEach(gone::remove);
@@ -149,6 +195,7 @@ final class NetworkTransport implements Transport, AutoCloseable {
     @Override
     public synchronized void close() {
         closed = true;
+        receipts.close();
         connections.values().forEach(RpcConnection::close);
     }
 }

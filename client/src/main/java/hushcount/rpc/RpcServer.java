@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RpcServer implements AutoCloseable {
     /** Unanswered requests may take this part of the heap. */
-    public static final int HEAP_DIVISOR = 8;
+    public static final int HEAP_DIVISOR = 16;
 
     private static final int MAX_STRANGERS = 1024;
     private static final int MAX_CONNECTIONS = 8192;

@@ -1,5 +1,7 @@
 package hushcount.wire;
 
+import java.util.Base64;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +22,23 @@ public record Greeting(String token, @Nullable String run) {
     public static final String HALTED = "halted";
 
     private static final String BEFORE_RUN = "\nrun ";
+
+    private static final String BEFORE_RECEIPT = "receipt ";
+
+    /** For a producer whose token is refused: a rollback may have lost that too, and a receipt needs no token to be believed. */
+    public static String showing(byte[] receipt) {
+        return BEFORE_RECEIPT + Base64.getEncoder().encodeToString(receipt);
+    }
+
+    public static Optional<byte[]> receiptIn(String text) {
+        try {
+            return Optional.of(text)
+                    .filter(words -> words.startsWith(BEFORE_RECEIPT))
+                    .map(words -> Base64.getDecoder().decode(words.substring(BEFORE_RECEIPT.length())));
+        } catch (IllegalArgumentException notBase64) {
+            return Optional.empty();
+        }
+    }
 
     public static Greeting parse(String text) {
         int at = text.indexOf(BEFORE_RUN);

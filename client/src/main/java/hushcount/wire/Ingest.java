@@ -18,6 +18,9 @@ public final class Ingest {
      */
     public static final int ROUTE_METHOD = 2;
 
+    /** Takes the receipt that the caller holds, if any, and answers with a newer one, or with nothing if it is to keep that. */
+    public static final int RECEIPT_METHOD = 5;
+
     public static final int MAX_PARTS = 1024;
 
     private static final int VERSION = 1;

@@ -16,7 +16,7 @@ public final class Program {
      * of new days. A release that changes any of them raises the newest level, and does things the old way while the cluster is at the
      * old one. It must run at the newest level of the release before it.
      */
-    public static final Levels LEVELS = new Levels(5, 7);
+    public static final Levels LEVELS = new Levels(6, 7);
 
     /** A range, with both its ends. */
     public record Levels(int oldest, int newest) {}

@@ -269,20 +269,20 @@ class DispatcherTest {
         if (cellSize > 1) {
             sim.formCells(cellSize);
         }
-        for (int millis = 0; millis < 1000; millis += 5) {
-            sim.send(37);
-            sim.run(5);
-        }
-        int before = sim.requests + sim.doors.size();
         List<Long> waits = new ArrayList<>();
-        for (int millis = 0; millis < 5000; millis += 5) {
+        int before = 0;
+        for (int millis = -1000; millis < 5000; millis += 5) {
+            before = millis == 0 ? sim.requests + sim.doors.size() : before;
             Submission submission = sim.send(37);
             var _ = submission.result.thenRun(() -> waits.add(sim.now - submission.sentMillis));
             sim.run(5);
         }
 
+        assertThat(sim.requests + sim.doors.size())
+                .as("with the first second, before the client is busy")
+                .isLessThan(nodes / cellSize * (mostPerSecond + 1) * 6);
         assertThat(sim.requests + sim.doors.size() - before).isLessThan(nodes / cellSize * mostPerSecond * 5);
-        assertThat(waits).hasSizeGreaterThan((5000 - longestWaitMillis) / 5).allMatch(wait -> wait < longestWaitMillis);
+        assertThat(waits).hasSizeGreaterThan((6000 - longestWaitMillis) / 5).allMatch(wait -> wait < longestWaitMillis);
     }
 
     @ParameterizedTest
@@ -495,6 +495,25 @@ class DispatcherTest {
         sim.await(sim.send(600));
 
         assertThat(sim.requests - before).isEqualTo(3);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, , 120", "3, 100, ", "48, , 250", "48, 250, "})
+    void aBusyClientsOwnHoldingUsesUpNoShortLimit(int nodes, Long deadline, Long stuckAfter) {
+        Simulation sim = new Simulation(
+                1,
+                nodes,
+                6,
+                deadline == null ? null : Duration.ofMillis(deadline),
+                stuckAfter == null ? null : Duration.ofMillis(stuckAfter));
+        List<Submission> submissions = new ArrayList<>();
+        for (int millis = 0; millis < 3000; millis += 5) {
+            submissions.add(sim.send(10));
+            sim.run(5);
+        }
+        submissions.forEach(sim::await);
+
+        assertThat(submissions).allMatch(submission -> submission.result.join().count(Verdict.COUNTED) == 10);
     }
 
     @Test

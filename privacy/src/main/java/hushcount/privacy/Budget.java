@@ -8,7 +8,7 @@ import java.util.List;
  *
  * @param multiplier the noise of the one Gaussian mechanism that the whole day is, at a sensitivity of 1
  * @param samplerError what computing that noise in doubles does
- * @param scales the noise of a single release: for each key, then for each key's tallies over everyone and by group, if any, then for the {@link Delays}, and last for the {@link Activity} of a day with self-set caps
+ * @param scales the noise of a single release: for each key, then for each key's tallies over everyone and by group, if any, then for each key's {@link RefusedListeners} by key and again by group, then for the {@link Delays}, and last for the {@link Activity} of a day with self-set caps
  */
 public record Budget(double multiplier, SamplerError samplerError, List<Double> scales) {
     public static final double GAUSSIAN_DELTA = 0.9;
@@ -103,8 +103,10 @@ public record Budget(double multiplier, SamplerError samplerError, List<Double> 
 
     private static List<Part> parts(Caps caps, List<KeySpec> keys, Estimation estimation, RuleVersions versions) {
         List<Part> parts = new ArrayList<>();
+        double forRefused = RefusedListeners.share(versions, estimation);
         double forKeys = 1
                 - estimation.share()
+                - forRefused
                 - (caps.selfSet() ? Activity.SHARE : 0)
                 - (versions.measuresDelays() ? Delays.SHARE : 0);
         for (KeySpec key : keys) {
@@ -119,6 +121,11 @@ public record Budget(double multiplier, SamplerError samplerError, List<Double> 
             for (KeySpec key : own ? keys : keys.subList(0, 1)) {
                 parts.addAll(
                         tallies(estimation.share() * (own ? key.share() : 1), estimation.groups(key), caps, versions));
+            }
+        }
+        if (forRefused > 0) {
+            for (double part : List.of(1 - RefusedListeners.PART_FOR_GROUPS, RefusedListeners.PART_FOR_GROUPS)) {
+                keys.forEach(key -> parts.add(new Part(1 / Math.sqrt(part * forRefused * key.share()), 1)));
             }
         }
         int mostSampled = DelaySample.most(caps.points());

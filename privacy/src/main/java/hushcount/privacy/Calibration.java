@@ -159,6 +159,9 @@ public record Calibration(
 
     /** It also takes the index of a reserved key. */
     public Publishing publishing(int keyIndex) {
+        if (RefusedListeners.isIndex(keyIndex)) {
+            return publishing(RefusedListeners.ownerOf(keyIndex));
+        }
         return Tallies.isTally(keyIndex)
                 ? Publishing.MINUTELY
                 : parameters.keys().get(keyIndex).rule().publishing();
@@ -276,6 +279,11 @@ public record Calibration(
         if (keyIndex == Activity.KEY_INDEX) {
             return scales.getLast();
         }
+        if (RefusedListeners.isIndex(keyIndex)) {
+            return scales.get(firstScaleOfTallies(floors.size())
+                    + (RefusedListeners.isOfOneKey(keyIndex) ? 0 : floors.size())
+                    + Objects.checkIndex(RefusedListeners.ownerOf(keyIndex), floors.size()));
+        }
         if (Delays.positionOf(keyIndex) >= 0) {
             int count = Delays.shares(
                             versions(),
@@ -284,10 +292,15 @@ public record Calibration(
             int first = scales.size() - (parameters.caps().selfSet() ? 1 : 0) - count;
             return scales.get(first + Objects.checkIndex(Delays.positionOf(keyIndex), count));
         }
-        int position = floors.size() + (Tallies.isOfGroup(keyIndex) ? 1 : 0);
-        for (int earlier = 0; earlier < Tallies.keyIndexOf(keyIndex); earlier++) {
+        return scales.get(firstScaleOfTallies(Tallies.keyIndexOf(keyIndex)) + (Tallies.isOfGroup(keyIndex) ? 1 : 0));
+    }
+
+    /** A position among the scales. For the index after the last rollup's, it is where the tallies end. */
+    private int firstScaleOfTallies(int keyIndex) {
+        int position = floors.size();
+        for (int earlier = 0; earlier < keyIndex; earlier++) {
             position += parameters.estimation().groups(parameters.keys().get(earlier)) ? 2 : 1;
         }
-        return scales.get(position);
+        return position;
     }
 }

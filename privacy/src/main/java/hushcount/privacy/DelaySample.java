@@ -6,7 +6,7 @@ package hushcount.privacy;
  * <p>Marks lie along the listener's points, each four times as far out as the one before, from a start that the listener's
  * hash gives. An event is sampled if its charge passes a mark. So half of all first events are sampled however large the caps
  * are, and the caps bound the sample. The choice does not look at an event's delay, so the sample's delayed share stands for
- * that of the events, with more weight on light listeners.
+ * that of the events that arrive together, with more weight on light listeners. It thins out as the day goes on.
  */
 public final class DelaySample {
     /** The start is a factor with this many random bits, which one more bit may double. */

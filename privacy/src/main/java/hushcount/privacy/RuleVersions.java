@@ -106,6 +106,26 @@ public record RuleVersions(int capRule, int estimator) {
         return estimator >= 7;
     }
 
+    /** Nor do they keep {@link RefusedListeners}, so nothing shows on which keys their refusals lie. */
+    boolean notesRefusedListeners() {
+        return estimator >= 7 && rollupsHaveOwnCaps();
+    }
+
+    /** Nor do their daily rollups allow for a day with more events than the one whose kept shares they use. */
+    public boolean allowsForHeavierDays() {
+        return estimator >= 7;
+    }
+
+    /** Nor do they allow for listeners who reach {@code caps.per_hour} within a span. */
+    public boolean allowsForHourlyCaps() {
+        return estimator >= 7;
+    }
+
+    /** Nor does their bound on a group's refused repeats allow for the sample's having missed some. */
+    public boolean allowsForUnsampledRepeats() {
+        return estimator >= 7;
+    }
+
     /** Under the first cap rule, ledgers remember all of a listener's day, whatever the caps. */
     boolean boundsState() {
         return capRule >= 2;

@@ -61,6 +61,8 @@ class AccountantTest {
                     key == 1 ? List.of(Tallies.ALL_CAPPED) : List.of(Tallies.ALL_CAPPED, Tallies.GROUP_COUNTED)) {
                 spent[key] += Math.pow(Tallies.NORM / calibration.scale(Tallies.indexOf(tally, key)), 2);
             }
+            spent[key] += Math.pow(1 / calibration.scale(RefusedListeners.indexOf(key)), 2);
+            spent[key] += Math.pow(1 / calibration.scale(RefusedListeners.indexOfGroups(key)), 2);
             spent[key] *= Math.pow(Budget.of(parameters).multiplier(), 2);
         }
         // Each pays for the delays in proportion to its share.

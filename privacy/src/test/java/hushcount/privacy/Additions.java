@@ -12,6 +12,9 @@ public final class Additions implements Admission.Sink {
     /** By level and minute. */
     public final long[][] activity = new long[Activity.LEVELS][MINUTES];
 
+    /** Of one key index and all its keys, by minute. */
+    public final long[] noted = new long[MINUTES];
+
     int sampledForDelays;
 
     private final int talliedKey;
@@ -23,6 +26,14 @@ public final class Additions implements Admission.Sink {
 
     public Additions(int talliedKey) {
         this.talliedKey = talliedKey;
+    }
+
+    /** Whether the event that was offered last notes its listener. The caller knows on which key. */
+    public boolean notes(Admission admission, int countedKeys, long fingerprint) {
+        int due = admission.dueNotes(~countedKeys, fingerprint);
+        admission.note(due);
+        noted[minute] += due >>> talliedKey & 1;
+        return (due >>> talliedKey & 1) != 0;
     }
 
     /** Returns a bit for each key index that counts the event. */

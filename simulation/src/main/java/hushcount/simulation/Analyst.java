@@ -8,6 +8,7 @@ import hushcount.server.read.PrivacyReport;
 import hushcount.server.read.release.Release;
 import hushcount.server.read.row.Table;
 import hushcount.server.view.Placement;
+import hushcount.server.view.Schedule;
 import hushcount.server.view.Topology;
 import hushcount.server.view.View;
 import java.io.IOException;
@@ -20,6 +21,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
@@ -38,6 +40,8 @@ final class Analyst {
     /** A row's mark of a delay is an annotation as of a release. It must be the same whenever it names the same release. */
     private record Mark(Question question, long readableMinutes, int row, Object asOf) {}
 
+    private record Read(Answer answer, Schedule schedule) {}
+
     private record Cell(int minute, List<String> key, String column) {}
 
     private static final int COPIES = 3;
@@ -50,6 +54,7 @@ final class Analyst {
     private final Publications publications;
 
     private final Map<Mark, Object> marks = new HashMap<>();
+    private final IncompleteMarks incomplete = new IncompleteMarks();
 
     /** The first answer for each number of readable minutes. */
     private final Map<Question, Map<Long, Answer>> answers = new LinkedHashMap<>();
@@ -160,7 +165,7 @@ final class Analyst {
             return api.releases().ofLatest(Release::minute);
         });
         world.check(
-                latest >= known,
+                latest >= known || world.isRollbackUnseen,
                 Promise.P3_WHOLE_AND_IN_ORDER,
                 () -> "the latest minute went back from " + Minutes.format(known) + " to " + Minutes.format(latest));
     }
@@ -176,11 +181,14 @@ final class Analyst {
     }
 
     private Answer ask(Question question) {
-        Answer answer = cluster.any().ask(api -> {
+        Read read = cluster.any().ask(api -> {
             Release release = api.releases().at(question.minute());
-            return read(question, release, question.ask(api, release));
+            return new Read(
+                    read(question, release, question.ask(api, release)),
+                    release.view().schedule());
         });
-        takeMarksOut(question, answer);
+        Answer answer = read.answer();
+        takeMarksOut(question, answer, read.schedule());
         Answer first =
                 answers.computeIfAbsent(question, _ -> new HashMap<>()).putIfAbsent(answer.readableMinutes(), answer);
         world.check(
@@ -202,10 +210,15 @@ final class Analyst {
     }
 
     /** Checks them, and leaves the values, which must never change. */
-    private void takeMarksOut(Question question, Answer answer) {
+    private void takeMarksOut(Question question, Answer answer, Schedule schedule) {
         for (int row = 0; row < answer.rows().size(); row++) {
             // An outage of the cluster adds an incident, and from then on every row has these columns.
-            answer.rows().get(row).keySet().removeAll(Set.of("incomplete", "change_incomplete"));
+            for (String column : List.of("incomplete", "change_incomplete")) {
+                boolean isMarked = Objects.equals(answer.rows().get(row).remove(column), true);
+                Optional<String> wrong =
+                        incomplete.judge(new Mark(question, answer.readableMinutes(), row, column), isMarked, schedule);
+                world.check(wrong.isEmpty(), Promise.P1_ONE_VALUE, wrong::orElseThrow);
+            }
             Object delayed = answer.rows().get(row).remove("delayed");
             Object asOf = answer.rows().get(row).remove("delayed_as_of");
             if (delayed != null && asOf != null) {

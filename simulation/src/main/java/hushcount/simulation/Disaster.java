@@ -15,7 +15,10 @@ import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** What stops releases until the operator takes one of the ways out in docs/reference/recovery.md. It needs a test clock. */
@@ -56,6 +59,28 @@ public enum Disaster {
             stage.interrupt(nodes, node -> node.replaceData(images.get(nodes.indexOf(node))));
             abandon(stage, stage.publications().nextMinute());
             giveUpLostDays(stage.cluster());
+        }
+    },
+    /** Every disk is put back to an image from before a release. Only the producers can tell that from a power cut. */
+    IMAGES_PUT_BACK {
+        @Override
+        void strike(Stage stage) throws InterruptedException {
+            Map<SimulatedNode, Disk.Image> images = imagesOf(stage.all());
+            int first = stage.cluster().freshView().progress().nextMinute();
+            stage.awaitPublished(first + 1);
+            stopTheClock(stage);
+            putBack(stage, images, first);
+        }
+    },
+    /** The same, where no minute has ended since the images, so that only acknowledged events are lost. */
+    OPEN_MINUTE_PUT_BACK {
+        @Override
+        void strike(Stage stage) throws InterruptedException {
+            int open = stopTheClock(stage);
+            stage.cluster().settle();
+            Map<SimulatedNode, Disk.Image> images = imagesOf(stage.all());
+            stage.producers().sendAndAwait(200);
+            putBack(stage, images, open);
         }
     },
     /** Every data directory is emptied, and the closed days come back from a backup. */
@@ -106,6 +131,7 @@ public enum Disaster {
     /** Those that need no planted bug, from which seeds draw. */
     static final List<Disaster> OF_MACHINES = List.of(TWO_COPIES_LOST, ROLLBACK, ALL_DISKS_LOST, CONTROLLER_LOST);
 
+    private static final Duration FOR_RECEIPTS = Duration.ofSeconds(2);
     private static final String CONTROLLER_FILES = "raft/0/";
 
     /** Strikes a settled cluster, and returns once the operator has done all that is needed. */
@@ -169,6 +195,41 @@ public enum Disaster {
                         Promise.P5_BUDGET,
                         () -> "the failed audit is not what withholds the release: " + status);
         abandon(stage, spoiled);
+    }
+
+    /** Returns the open minute, once all before it are published. */
+    private static int stopTheClock(Stage stage) throws InterruptedException {
+        stage.time().hold(true);
+        stage.time().reach(stage.time().mostMillis());
+        int open = Minutes.of(stage.time().mostMillis());
+        stage.awaitPublished(open - 1);
+        return open;
+    }
+
+    private static Map<SimulatedNode, Disk.Image> imagesOf(List<SimulatedNode> nodes) {
+        return nodes.stream().collect(Collectors.toMap(node -> node, node -> node.disk.wholeImage()));
+    }
+
+    private static void putBack(Stage stage, Map<SimulatedNode, Disk.Image> images, int firstLost)
+            throws InterruptedException {
+        stage.world().sleep(FOR_RECEIPTS);
+        stage.workload().mayLoseFrom(firstLost);
+        stage.world().isRollbackUnseen = true;
+        stage.interrupt(stage.all(), node -> {
+            node.kill();
+            node.disk.putBack(Objects.requireNonNull(images.get(node)));
+        });
+        awaitHalt(stage);
+        stage.world().isRollbackUnseen = false;
+        Status status = stage.cluster()
+                .insist("the status", () -> stage.cluster().status().orElseThrow(() -> new Refusal(503, "no leader")));
+        stage.world()
+                .check(
+                        status.problems().stream().anyMatch(problem -> problem.contains("showed a receipt")),
+                        Promise.P5_BUDGET,
+                        () -> "no receipt names the loss: " + status);
+        abandon(stage, firstLost);
+        giveUpLostDays(stage.cluster());
     }
 
     private static void giveUpLostDays(Cluster cluster) throws InterruptedException {

@@ -327,6 +327,18 @@ public enum Fault {
             return List.of(SPIKE);
         }
     },
+    /** Needs its number of nodes, so it has seeds of its own. */
+    SHORTAGE {
+        @Override
+        void strike(Stage stage) throws InterruptedException {
+            Shortage.of(stage.world().scenario.seed()).strike(stage);
+        }
+
+        @Override
+        List<Fault> mishaps() {
+            return List.of(SPIKE);
+        }
+    },
     /** Needs its time of day, so it has seeds of its own. */
     STALE_NODE {
         @Override

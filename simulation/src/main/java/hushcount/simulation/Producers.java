@@ -3,6 +3,7 @@ package hushcount.simulation;
 import hushcount.client.EventBuffer;
 import hushcount.client.IngestEngine;
 import hushcount.client.Limits;
+import hushcount.client.ReceiptHolder;
 import hushcount.client.Transport;
 import hushcount.server.ingest.IngestService;
 import hushcount.server.peer.Peers;
@@ -34,6 +35,7 @@ final class Producers implements AutoCloseable {
     private final Workload workload;
     private final VerdictJudge judge;
     private final List<IngestEngine> engines = new ArrayList<>();
+    private final List<ReceiptHolder> holders = new ArrayList<>();
     private final List<Long> recentAckNanos = new ArrayList<>();
     private int waiting;
 
@@ -47,11 +49,14 @@ final class Producers implements AutoCloseable {
                 () -> cluster.any().ask(api -> api.services().ingest.route()));
         for (int number = 1; number <= world.scenario.producers(); number++) {
             SimulatedProcess process = new SimulatedProcess(world.scheduler, new Machine("p" + number, 4, 1));
-            engines.add(new IngestEngine(
+            Endpoint endpoint = world.network.attach(process);
+            ReceiptHolder holder = new ReceiptHolder(
                     process,
-                    new Link(world.network.attach(process), route),
-                    route,
-                    new Limits(Limits.DEFAULT_MEMORY_BYTES, null)));
+                    (node, receipt, timeout) -> endpoint.call(
+                            Peers.Lane.REQUESTS, node.id(), SimulatedNode.RECEIPT_METHOD, receipt, timeout));
+            holders.add(holder);
+            engines.add(new IngestEngine(
+                    process, new Link(endpoint, holder, route), route, new Limits(Limits.DEFAULT_MEMORY_BYTES, null)));
         }
     }
 
@@ -124,6 +129,7 @@ final class Producers implements AutoCloseable {
     @Override
     public void close() {
         engines.forEach(IngestEngine::close);
+        holders.forEach(ReceiptHolder::close);
     }
 
     private Verdicts sendAsBatch(IngestEngine engine, List<Play> plays) throws InterruptedException {
@@ -151,19 +157,27 @@ final class Producers implements AutoCloseable {
 
     private final class Link implements Transport {
         private final Endpoint endpoint;
+        private final ReceiptHolder receipts;
 
         private final List<String> doors = new ArrayList<>();
         private RouteTable newest;
 
-        Link(Endpoint endpoint, RouteTable first) {
+        Link(Endpoint endpoint, ReceiptHolder receipts, RouteTable first) {
+            this.receipts = receipts;
             newest = first;
             this.endpoint = endpoint;
         }
 
         @Override
         public CompletableFuture<byte[]> ingest(RouteTable.Node node, Payload request, Duration timeout) {
-            return endpoint.call(
-                    Peers.Lane.REQUESTS, node.id(), SimulatedNode.INGEST_METHOD, request.toByteArray(), timeout);
+            return receipts.after(
+                    node,
+                    endpoint.call(
+                            Peers.Lane.REQUESTS,
+                            node.id(),
+                            SimulatedNode.INGEST_METHOD,
+                            request.toByteArray(),
+                            timeout));
         }
 
         @Override
@@ -171,8 +185,19 @@ final class Producers implements AutoCloseable {
             if (!doors.contains(door.id())) {
                 doors.add(door.id());
             }
-            return endpoint.call(
-                    Peers.Lane.REQUESTS, door.id(), SimulatedNode.ENVELOPE_METHOD, envelope.toByteArray(), timeout);
+            return receipts.after(
+                    door,
+                    endpoint.call(
+                            Peers.Lane.REQUESTS,
+                            door.id(),
+                            SimulatedNode.ENVELOPE_METHOD,
+                            envelope.toByteArray(),
+                            timeout));
+        }
+
+        @Override
+        public void follow(RouteTable route) {
+            receipts.follow(route);
         }
 
         /** Asks whom the real client would: in cells a door if it has any, since it is connected to those. */

@@ -54,7 +54,12 @@ public record Scenario(
     /** Growth is listed twice, since hardly anything else splits a ledger. */
     private static final List<Fault> FAULTS = Stream.concat(Stream.of(Fault.values()), Stream.of(Fault.GROW))
             .filter(fault -> !List.of(
-                            Fault.ORDEAL, Fault.SPARING, Fault.LAST_RESORT, Fault.STALE_NODE, Fault.KILL_EACH_IN_TURN)
+                            Fault.ORDEAL,
+                            Fault.SPARING,
+                            Fault.SHORTAGE,
+                            Fault.LAST_RESORT,
+                            Fault.STALE_NODE,
+                            Fault.KILL_EACH_IN_TURN)
                     .contains(fault))
             .toList();
 
@@ -97,6 +102,11 @@ public record Scenario(
         int fewest = Sparing.of(seed).judge() == Sparing.Judge.DRAIN ? 4 : 3;
         int nodes = fewest + Math.floorMod(seed / Sparing.ALL.size(), 2);
         return small(seed, List.of(nodes), SETTINGS, "").withOnly(Fault.SPARING, NEARLY_NOON);
+    }
+
+    /** The seeds go through every {@link Shortage}. */
+    public static Scenario shortage(long seed) {
+        return small(seed, List.of(Shortage.of(seed).nodes()), SETTINGS, "").withOnly(Fault.SHORTAGE, NEARLY_NOON);
     }
 
     /** The seeds go through every {@link LastResort}. Midnight is near, so that an abandoned day soon ends. */

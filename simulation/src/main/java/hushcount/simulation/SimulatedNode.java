@@ -48,8 +48,16 @@ final class SimulatedNode {
 
     static final int ROUTE_METHOD = 251;
     static final int ENVELOPE_METHOD = 252;
+    static final int RECEIPT_METHOD = 254;
     static final Map<Integer, String> PRODUCER_METHODS = Map.of(
-            INGEST_METHOD, "producer_ingest", ROUTE_METHOD, "producer_route", ENVELOPE_METHOD, "producer_envelope");
+            INGEST_METHOD,
+            "producer_ingest",
+            ROUTE_METHOD,
+            "producer_route",
+            ENVELOPE_METHOD,
+            "producer_envelope",
+            RECEIPT_METHOD,
+            "producer_receipt");
     static final String PRODUCER_TOKEN = "producer";
 
     private static final String DATA = "data";
@@ -278,6 +286,8 @@ final class SimulatedNode {
                     INGEST_METHOD, request -> services.ingest.ingestBatches(PRODUCER_TOKEN, request));
             peers.registerForAnyCertificate(
                     ENVELOPE_METHOD, request -> services.ingest.relayBatches(PRODUCER_TOKEN, request));
+            peers.registerForAnyCertificate(
+                    RECEIPT_METHOD, shown -> services.ingest.exchangeReceipt(PRODUCER_TOKEN, shown));
             peers.registerForAnyCertificate(ROUTE_METHOD, services.ingest::routeAfter);
             services.link.onChange(() -> {
                 if (!process.isDead() && !misled) {

@@ -46,6 +46,9 @@ final class VerdictJudge {
             List<Play> again = new ArrayList<>();
             for (int index = 0; index < plays.size(); index++) {
                 Play play = plays.get(index);
+                // The test clock has gone back with the disks.
+                play.mayBeLost |= world.isRollbackUnseen
+                        && (verdicts.verdict(index) == Verdict.COUNTED || verdicts.verdict(index) == Verdict.EARLY);
                 if (verdicts.verdict(index) == Verdict.RETRY) {
                     again.add(play);
                 } else if (!play.mayBeLost) {

@@ -31,6 +31,9 @@ final class World {
     /** What becomes of each entry that a ledger's leader proposes. A planted bug replaces it. */
     UnaryOperator<byte[]> ledgerProposals = UnaryOperator.identity();
 
+    /** Until a receipt has halted it, a cluster that was put back serves its old latest release, and counts events that it will lose. */
+    boolean isRollbackUnseen;
+
     final Map<Promise, String> violations = new EnumMap<>(Promise.class);
     private final Consumer<String> journal;
 

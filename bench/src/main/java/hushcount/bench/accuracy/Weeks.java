@@ -114,8 +114,8 @@ record Weeks(Calibration calibration, Publisher publisher, int keyIndex, List<Ma
             double counted = scale * events.counted().doubleValue() + bots.counted * people;
             byte[] name = KeyCodec.encode(keyIndex, List.of("k" + (draw * DAYS + day)));
             long count = publisher.publish(name, 0, name.length, LAST_MINUTE, Math.round(counted));
-            Estimate estimate =
-                    DailyEstimator.of(table, Interval.ofRow(count, calibration.stddev(keyIndex, LAST_MINUTE)), ofFans);
+            Estimate estimate = DailyEstimator.of(
+                    table, Interval.ofRow(count, calibration.stddev(keyIndex, LAST_MINUTE)), ofFans, 1);
             week = new Week(
                     week.raw + (1 + bots.raw) * people,
                     week.counted + counted,

@@ -44,7 +44,11 @@ final class Audit {
             return new Attack(new Game(scenario, calibration, bug), shown, new Covariance(shown));
         }
         Calibration stated = bug.stated(calibration);
-        return new Attack(new Game(scenario, stated, bug), stated, covariance);
+        // The covariance is the main key's, whose noise only this bug states differently.
+        return new Attack(
+                new Game(scenario, stated, bug),
+                stated,
+                bug == Bug.NOTES_NOT_PRICED ? new Covariance(stated) : covariance);
     }
 
     /** Runs as many trials as it takes to read about this many keys. */

@@ -6,6 +6,7 @@ import hushcount.privacy.Delays;
 import hushcount.privacy.Estimation;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.Prices;
+import hushcount.privacy.RefusedListeners;
 import hushcount.server.shuffle.outbox.Chunk;
 import hushcount.server.shuffle.outbox.Slice;
 import hushcount.server.shuffle.outbox.TagRow;
@@ -32,6 +33,8 @@ enum Bug {
     RISE_WITHOUT_NOISE,
     /** The accountant prices the tallies for their first five tiers, and forgets that of the filling events. */
     FILLING_TIER_NOT_PRICED,
+    /** The accountant leaves the keys the share that the {@link RefusedListeners} spend. */
+    NOTES_NOT_PRICED,
     /** The ledger has a table of prices without the keys to which the counter gives less noise. */
     PRICE_NOT_CHARGED;
 
@@ -45,6 +48,7 @@ enum Bug {
         List<Double> scales = switch (this) {
             case DELAYS_PRICED_FOR_ONE_EVENT -> withCheapDelays(right);
             case FILLING_TIER_NOT_PRICED -> withCheapTallies(right);
+            case NOTES_NOT_PRICED -> withFreeNotes(right);
             default -> right.scales();
         };
         return new Calibration(
@@ -66,6 +70,12 @@ enum Bug {
         int end = first + (estimation.enabled() ? 1 : 0) + (estimation.by().isEmpty() ? 0 : 1);
         List<Double> scales = new ArrayList<>(right.scales());
         scales.subList(first, end).replaceAll(scale -> scale * Math.sqrt(FIVE_TIERS / PRICED_TIERS));
+        return scales;
+    }
+
+    private static List<Double> withFreeNotes(Calibration right) {
+        List<Double> scales = new ArrayList<>(right.scales());
+        scales.set(0, scales.getFirst() * Math.sqrt(1 - RefusedListeners.SHARE));
         return scales;
     }
 

@@ -7,6 +7,7 @@ import hushcount.privacy.Delays;
 import hushcount.privacy.Estimation;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Prices;
+import hushcount.privacy.RefusedListeners;
 import hushcount.privacy.Tallies;
 import hushcount.server.counter.query.KeyCounts;
 import hushcount.wire.EventBatch;
@@ -80,11 +81,22 @@ final class Game {
                                 .toList()));
             }
         }
+        keys.addAll(keys.stream()
+                .filter(key -> RefusedListeners.areNotedFor(scenario.parameters(), KeyCodec.keyIndex(key, 0)))
+                .map(RefusedListeners::keyOf)
+                .toList());
         if (!scenario.parameters().estimation().by().isEmpty()) {
             keys.addAll(
                     Tallies.keys(scenario.parameters(), 0, List.of("R" + trial), calibration.preferredKeys() != null));
+            keys.addAll(notesOfGroup(List.of("R" + trial)));
         }
         return keys;
+    }
+
+    private List<byte[]> notesOfGroup(List<String> group) {
+        return RefusedListeners.areNotedFor(scenario.parameters(), 0)
+                ? List.of(RefusedListeners.keyOfGroup(0, group))
+                : List.of();
     }
 
     /** The {@link Delays} that the first trial's target can move. Trials share half of them, so only a rehearsal reads them. */
@@ -101,7 +113,10 @@ final class Game {
     List<byte[]> ungroupedTallies() {
         Estimation estimation = scenario.parameters().estimation();
         return estimation.enabled() && estimation.by().isEmpty()
-                ? Tallies.keys(scenario.parameters(), 0, List.of())
+                ? Stream.concat(
+                                Tallies.keys(scenario.parameters(), 0, List.of()).stream(),
+                                notesOfGroup(List.of()).stream())
+                        .toList()
                 : List.of();
     }
 

@@ -48,6 +48,13 @@ class AuditTest {
         assertThat(defaults.attack(Bug.DELAYS_PRICED_FOR_ONE_EVENT).shift()).isGreaterThan(defaults.allowedShift());
     }
 
+    /** Without her note the worst listener would stay 1% short of the budget, and this bug would fit it. */
+    @Test
+    void aNotedListenerFitsTheBudgetOnlyIfHerNoteIsPriced() {
+        Audit defaults = new Audit(Scenario.DEFAULTS);
+        assertThat(defaults.attack(Bug.NOTES_NOT_PRICED).shift()).isGreaterThan(defaults.allowedShift());
+    }
+
     @Test
     void aListenerWhoFillsAllSixTiersFitsTheBudgetOnlyIfTheSixthIsPriced() {
         Audit filling = new Audit(Scenario.FILLING);

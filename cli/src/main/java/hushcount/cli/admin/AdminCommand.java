@@ -227,7 +227,7 @@ public final class AdminCommand {
             header = "Go on from folders that were copied to another disk or machine.",
             description = "Copied folders are withheld, since they may be old. Run this only if the nodes were stopped"
                     + " when you copied them and have not run since, and delete the originals first. Going on from a"
-                    + " backup or snapshot would reveal exact counts: abandon the day instead.")
+                    + " backup or snapshot would spend a second budget: abandon the day instead.")
     void declareMoved() throws IOException {
         System.out.println(
                 request(new AdminRequest.DeclareMoved()).required("halted").asBoolean()
@@ -355,7 +355,7 @@ public final class AdminCommand {
             name = "abandon-day",
             header = "End a day whose releases are withheld, so that the next can start.",
             description = "A last resort: the day gets no more releases and takes no more events. What it has"
-                    + " published stays as it is.")
+                    + " published stays, except newest releases that only lost nodes have saved.")
     void abandonDay(
             @Parameters(
                             paramLabel = "DAY",
@@ -406,7 +406,12 @@ public final class AdminCommand {
         answer.required("losses").forEach(loss -> System.out.println("Incomplete: " + loss.asString()));
     }
 
-    @Command(name = "clock", header = "Move a test cluster's clock forward.")
+    @Command(
+            name = "clock",
+            header = "Confirm the time, or move a test cluster's clock forward.",
+            description =
+                    "Nodes that start with clocks over five minutes apart go by the earliest, until the clocks agree"
+                            + " or you give the time. The clocks that show it are then taken as right.")
     void clock(@Parameters(paramLabel = "TIME", description = "Such as 2026-03-05T23:01:00Z.") Instant now)
             throws IOException {
         request(new AdminRequest.SetClock(now));

@@ -1,9 +1,7 @@
 package hushcount.cli.admin;
 
-import hushcount.cli.api.Failure;
 import hushcount.cli.send.CsvOptions;
 import hushcount.cli.send.FieldNames;
-import hushcount.server.catalogue.Catalogue;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,13 +18,8 @@ final class CatalogueOptions {
     @Nullable
     List<String> names;
 
-    @Option(
-            names = "--split",
-            paramLabel = "COLUMN=SEPARATOR",
-            description =
-                    "What stands between several names in one cell, such as 'artist=, '. [] reads cells such as {Ada} and [Ada] as lists. With nothing after the = no cell is split (default: '; ' in artist, label and released).")
-    @Nullable
-    List<String> separators;
+    @Mixin
+    SplitOption split = new SplitOption();
 
     @Option(
             names = "--date-format",
@@ -44,15 +37,7 @@ final class CatalogueOptions {
 
     Map<String, String> query() {
         Map<String, String> query = new LinkedHashMap<>(FieldNames.parse(names == null ? List.of() : names));
-        for (String option : separators == null ? List.<String>of() : separators) {
-            String[] parts = option.split("=", 2);
-            if (parts.length < 2
-                    || !Catalogue.DETAILS.contains(parts[0])
-                    || query.put("_split_" + parts[0], parts[1]) != null) {
-                throw Failure.misuse("--split takes one COLUMN=SEPARATOR for each of %s, such as 'artist=, '"
-                        .formatted(String.join(", ", Catalogue.DETAILS)));
-            }
-        }
+        query.putAll(split.query());
         if (dateFormat != null) {
             query.put("_date_format", dateFormat);
         }

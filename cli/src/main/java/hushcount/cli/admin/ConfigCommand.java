@@ -36,10 +36,6 @@ final class ConfigCommand {
         Level level = Level.at(
                 admin.request(new AdminRequest.ShowUpgrade()).required("level").asInt());
         print(admin.request(new AdminRequest.ApplyConfig(level.admitted(next))));
-        if (!level.admitted(next).lateness().equals(next.lateness())) {
-            System.err.println(
-                    "time.lateness is 1h, since \"day\" needs a finished upgrade. Apply the file again then.");
-        }
     }
 
     private static void print(JsonNode answer) {

@@ -121,11 +121,13 @@ final class RecoverCommand implements Callable<Integer> {
                 System.out.println(
                         "The settings, tokens and catalogue may be old ones. If there is a backup, name it with --backup. If not, repeat revocations and any lowering of epsilon now, and other changes as soon as the halt has ended.");
             }
-            if (status.needsStoreTakeover() && status.withheld() == null) {
+            if (status.needsStoreTakeover() && (status.withheld() == null || trouble.kind() == Kind.AWAITS_STORE)) {
+                // The store does answer, and releases wait only for one of these two.
+                offered.removeIf(way -> way.name() == Name.SKIP_STORE_CHECK);
                 boolean isLastStep = offered.isEmpty();
                 offered.add(ways.intoStore());
                 if (isLastStep) {
-                    offered.add(WaysOut.REHEARSAL);
+                    offered.add(ways.rehearsal());
                 }
             }
             if (offered.isEmpty()) {

@@ -14,11 +14,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -34,7 +34,8 @@ record Restore(BackupPlace place, BackupFolder backups, Uploads uploads) {
     void run(List<LocalDate> chosen, List<String> histories) throws IOException {
         Parts parts = new Parts("restored");
         runAround(parts, () -> {
-            Set<LocalDate> remaining = new LinkedHashSet<>(chosen.isEmpty() ? place.days() : chosen);
+            // The newest first, since an expired day that is back puts the erased ones after it in doubt.
+            Set<LocalDate> remaining = new TreeSet<>(chosen.isEmpty() ? place.days() : chosen).descendingSet();
             remaining.removeAll(new CheckpointRestore(place, uploads, parts).run(chosen, histories));
             for (LocalDate day : remaining) {
                 parts.attemptIfNeeded(day, () -> restore(place.checkOut(day), !chosen.isEmpty()));
@@ -198,7 +199,9 @@ record Restore(BackupPlace place, BackupFolder backups, Uploads uploads) {
         }
         if (failed > 0) {
             throw new Failure(failed + " of its " + shards + " counter shards failed, "
-                    + (shardsFirst ? "so the day keeps the earlier end that it had" : "and the others are restored"));
+                    + (shardsFirst
+                            ? "so the day keeps the earlier end that it had, or stays expired"
+                            : "and the others are restored"));
         }
         if (shardsFirst) {
             send(folder, folder.plan()).require();

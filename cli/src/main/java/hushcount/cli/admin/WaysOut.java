@@ -30,9 +30,6 @@ record WaysOut(
         AuthorityKey key,
         HistoryChoice histories,
         @Nullable Path node) {
-    static final WayOut REHEARSAL =
-            new WayOut(Name.REHEARSAL, "", "This cluster is only a trial.", "Nothing of it is backed up.", () -> {});
-
     private static final Duration FOR_NODES = Duration.ofMinutes(2);
     private static final String SECOND_BUDGET =
             "Nothing. But if you are wrong, minutes are published twice, which spends a second privacy budget.";
@@ -143,6 +140,15 @@ record WaysOut(
                 "This is no rehearsal: the cluster that has written to the store's folder is gone, or was put back to this one.",
                 "Nothing. But if that cluster still runs, it halts.",
                 admin::takeOverStore);
+    }
+
+    WayOut rehearsal() {
+        return new WayOut(
+                Name.REHEARSAL,
+                "",
+                "This cluster is only a trial.",
+                "Nothing of it is backed up, and its releases leave no mark in the store.",
+                () -> admin.request(new AdminRequest.DeclareRehearsal()));
     }
 
     WayOut declareDead(List<String> silent) {

@@ -2,6 +2,7 @@ package hushcount.cli.api;
 
 import hushcount.formats.input.BadInputException;
 import hushcount.formats.input.parquet.ParquetLines;
+import hushcount.server.catalogue.CatalogueStore;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -39,9 +40,24 @@ public final class CatalogueUpload {
         }
         try (InputStream in = Files.newInputStream(file)) {
             String encoding = Arrays.equals(in.readNBytes(GZIP.length), GZIP) ? "gzip" : "identity";
-            JsonNode stored = operator.order(target, file, Map.of("Content-Encoding", encoding));
+            JsonNode stored = orderOnceUnplanned(operator, file, target, encoding);
             stored.path("warnings").forEach(warning -> System.err.println(warning.asString()));
             return stored;
+        }
+    }
+
+    /** The wait ends shortly before midnight at the latest. */
+    private static JsonNode orderOnceUnplanned(Api operator, Path file, String target, String encoding)
+            throws IOException {
+        while (true) {
+            try {
+                return operator.order(target, file, Map.of("Content-Encoding", encoding));
+            } catch (Failure e) {
+                if (!String.valueOf(e.getMessage()).contains(CatalogueStore.BEING_PLANNED)) {
+                    throw e;
+                }
+                System.err.println(CatalogueStore.BEING_PLANNED + " Waiting for that.");
+            }
         }
     }
 

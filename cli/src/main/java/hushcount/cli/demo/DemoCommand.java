@@ -96,7 +96,7 @@ public final class DemoCommand implements Callable<Integer> {
                 Map.of());
         introduce(cluster, LocalDate.ofInstant(start, ZoneOffset.UTC));
 
-        HushcountClient client = cluster.client().connect();
+        HushcountClient client = cluster.client().oneOff().connect();
         Listeners listeners = new Listeners(client, start);
         for (Instant end = start; end.isBefore(start.plus(Listeners.LIFE)); ) {
             boolean racing = end.isBefore(start.plus(HISTORY));

@@ -187,7 +187,7 @@ public final class GenerateCommand implements Callable<Integer> {
             // A path that cannot be written should fail before the run, not after it.
             Tally.write(List.of(), tally);
         }
-        HushcountClient client = connection.client().connect();
+        HushcountClient client = connection.client().oneOff().connect();
         try {
             Instant now = Instant.now();
             Traffic traffic = options.forCluster(now);

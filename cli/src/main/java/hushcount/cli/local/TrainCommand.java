@@ -111,7 +111,7 @@ public final class TrainCommand implements Callable<Integer> {
 
     private static void load(LocalCluster cluster, Duration length) throws IOException, InterruptedException {
         Model model = new Model(Shape.TIDEWELL.withListeners(LISTENERS), 1);
-        try (HushcountClient client = cluster.client().connect()) {
+        try (HushcountClient client = cluster.client().oneOff().connect()) {
             Instant start = Instant.now();
             Traffic traffic =
                     new Traffic(model, Pace.steady(EVENTS_PER_SECOND, length), Quirks.USUAL, start.toEpochMilli());

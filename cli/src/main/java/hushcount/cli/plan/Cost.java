@@ -60,8 +60,7 @@ record Cost(long memoryBytes, long diskBytes, int cores, int nodes) {
                 (double) cores / options.nodeCores, Math.max(byDisk, counterBytes / node.countersBeforeSpilling()));
         // A zone's other nodes take over a lost one's copies. Three nodes have nowhere to put them.
         double withSpares = filled <= COPIES ? COPIES : filled + COPIES;
-        double byLeads =
-                (ledgerBytes * COPIES / (COPIES - 1) + counterBytes) / (node.listenersAndCounters() - node.margin());
+        double byLeads = (ledgerBytes * COPIES / (COPIES - 1) + counterBytes) / node.roomWhenBusy();
         return COPIES * (int) Math.ceil(Math.max(withSpares, byLeads) / COPIES);
     }
 

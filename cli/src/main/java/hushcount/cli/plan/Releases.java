@@ -6,11 +6,13 @@ import hushcount.privacy.Calibration;
 import hushcount.privacy.Lookups;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.Prices;
+import hushcount.privacy.RefusedListeners;
 import hushcount.privacy.Tallies;
 import hushcount.privacy.adaptive.KnownKeys;
 import hushcount.privacy.estimate.Estimate;
 import hushcount.privacy.estimate.Estimator;
 import hushcount.privacy.estimate.HeavyListening;
+import hushcount.privacy.estimate.RefusedCrowd;
 import hushcount.privacy.estimate.Waypoints;
 import hushcount.privacy.estimate.filter.Estimators;
 import hushcount.privacy.noise.Publisher;
@@ -58,6 +60,15 @@ public final class Releases {
     private int[] latestMinutes = {};
     private int readableFrom;
 
+    /** Null on a day without refused listeners, and for a sample that is scaled up, in which one note would pass for a crowd. */
+    private @Nullable RefusedCrowd crowd;
+
+    private final Map<Integer, long[]> notesOfGroups = new HashMap<>();
+
+    private long latestKey;
+    /** The published notes of that key, once an estimate has needed them. */
+    private long @Nullable [] notes;
+
     /** Gives exact running tallies as {@link Trial#tally} does, in a new array. */
     interface TallySource {
         long[] tally(int firstGroup, int endGroup, int tier, double scale);
@@ -65,6 +76,9 @@ public final class Releases {
 
     public Releases(Simulation simulation, Trial trial) {
         this(simulation, trial, trial::tally);
+        if (scale == 1 && RefusedListeners.areNotedFor(calibration.parameters(), keyIndex)) {
+            crowd = new RefusedCrowd(calibration, keyIndex);
+        }
     }
 
     Releases(Simulation simulation, Trial trial, TallySource tallySource) {
@@ -129,7 +143,8 @@ public final class Releases {
     }
 
     int publish(long key, long[] exact) {
-
+        latestKey = key;
+        notes = null;
         priceStep = trial.priceStepOf(key);
         latestMinutes = new int[0];
         latestWaypoints = Waypoints.NONE;
@@ -190,7 +205,7 @@ public final class Releases {
         }
         Estimator estimator = estimatorFor(group);
         for (int minute = MINUTES - 1; minute >= first; minute -= step) {
-            Estimate estimate = total(estimator, minute);
+            Estimate estimate = total(group, estimator, minute);
             estimates[minute] = estimate.withheld() ? WITHHELD : estimate.value();
         }
         return estimates;
@@ -198,16 +213,55 @@ public final class Releases {
 
     /** The estimate of the running total of the key last published. */
     public Estimate total(KeyDay key, int minute) {
-        return total(estimatorFor(key.group()), minute);
+        return total(key.group(), estimatorFor(key.group()), minute);
     }
 
     /** The estimate of its change. */
     public Estimate change(KeyDay key, int since, int minute) {
-        return estimatorFor(key.group()).change(since, minute, counts[since], waypoints(minute), counts[minute]);
+        Estimate estimate =
+                estimatorFor(key.group()).change(since, minute, counts[since], waypoints(minute), counts[minute]);
+        return crowd == null
+                ? estimate
+                : crowd.change(
+                        estimate,
+                        () -> total(key, minute),
+                        counts[since],
+                        counts[minute],
+                        since,
+                        minute,
+                        notesOf(key.group(), crowd));
     }
 
-    private Estimate total(Estimator estimator, int minute) {
-        return estimator.total(minute, waypoints(minute), counts[minute]);
+    private Estimate total(int group, Estimator estimator, int minute) {
+        Estimate estimate = estimator.total(minute, waypoints(minute), counts[minute]);
+        return crowd == null ? estimate : crowd.total(estimate, counts[minute], minute, notesOf(group, crowd));
+    }
+
+    private RefusedCrowd.Notes notesOf(int groupOfKey, RefusedCrowd reader) {
+        int group = talliedGroupOf(groupOfKey);
+        return new RefusedCrowd.Notes(
+                this::notesAt,
+                minute -> reader.usualRate(
+                        estimatorOf(group),
+                        notesOfGroups.computeIfAbsent(group, this::publishNotesOfGroup)[minute],
+                        minute));
+    }
+
+    private long[] publishNotesOfGroup(int group) {
+        boolean isEveryone = group == groups;
+        byte[] name = RefusedListeners.keyOfGroup(keyIndex, isEveryone ? List.of() : List.of(Integer.toString(group)));
+        long[] series = trial.notesOfGroups(isEveryone ? 0 : group, isEveryone ? groups : group + 1, scale);
+        publisher.publishSeries(name, 0, name.length, 0, MINUTES - 1, series);
+        return series;
+    }
+
+    private long notesAt(int minute) {
+        if (notes == null) {
+            byte[] name = RefusedListeners.keyOf(trial.nameOf(latestKey));
+            notes = trial.notes(latestKey, scale);
+            publisher.publishSeries(name, 0, name.length, 0, MINUTES - 1, notes);
+        }
+        return notes[minute];
     }
 
     private Waypoints waypoints(int minute) {
@@ -220,9 +274,13 @@ public final class Releases {
     }
 
     private Estimator estimatorFor(int groupOfKey) {
+        return estimatorOf(talliedGroupOf(groupOfKey)).atPrice(priceStep);
+    }
+
+    /** The number of groups stands for everyone. */
+    private int talliedGroupOf(int groupOfKey) {
         Parameters parameters = calibration.parameters();
-        return estimatorOf(parameters.estimation().groups(parameters.keys().get(keyIndex)) ? groupOfKey : groups)
-                .atPrice(priceStep);
+        return parameters.estimation().groups(parameters.keys().get(keyIndex)) ? groupOfKey : groups;
     }
 
     private Estimator estimatorOf(int group) {

@@ -48,6 +48,9 @@ public final class Trial implements Bounding {
     private final AtomicLongArray activity =
             new AtomicLongArray(RiseChooser.keys().size() * MINUTES);
 
+    private final Notes notes = new Notes();
+    private final Notes notesOfGroups = new Notes();
+
     /** The seed decides the noise. */
     public Trial(Parameters parameters, Population population, long seed) {
         this(Calibration.of(parameters), population, seed);
@@ -152,6 +155,12 @@ public final class Trial implements Bounding {
                 admission.sampleRefusal(minute, fingerprint, recorder);
             }
             counted[event] = (countedKeys >>> followed & 1) != 0;
+            int due = admission.dueNotes(~countedKeys & 1 << followed, fingerprint);
+            if (due != 0) {
+                admission.note(due);
+                notes.add(diary.key(event), minute);
+                notesOfGroups.add(population.groupOf(diary.key(event)), minute);
+            }
             for (CountedPlays plays : exact) {
                 plays.note(event, countedKeys);
             }
@@ -272,6 +281,24 @@ public final class Trial implements Bounding {
         long[] counts = IntStream.range(0, MINUTES)
                 .mapToLong(minute -> activity.get(level * MINUTES + minute))
                 .toArray();
+        Simulation.accumulate(counts, scale);
+        return counts;
+    }
+
+    /** The exact running number of a key's refused listeners. */
+    long[] notes(long key, double scale) {
+        long[] counts = notes.byMinute(key);
+        Simulation.accumulate(counts, scale);
+        return counts;
+    }
+
+    /** The same over the groups from {@code first} up to {@code end}. */
+    long[] notesOfGroups(int first, int end, double scale) {
+        long[] counts = new long[MINUTES];
+        for (int group = first; group < end; group++) {
+            long[] own = notesOfGroups.byMinute(group);
+            Arrays.setAll(counts, minute -> counts[minute] + own[minute]);
+        }
         Simulation.accumulate(counts, scale);
         return counts;
     }

@@ -35,9 +35,11 @@ record Statement(
      * One day's budget.
      *
      * @param recorded false if its settings were lost or it had none, so that its budget may be too small
+     * @param onOperatorsWord whether it was published twice, under a second budget, if one of the orders was wrong
      * @param counts "kept", "expired" once they are past the retention, or "absent" if the cluster has no plan of the day
      */
-    record Day(LocalDate day, double epsilon, double delta, boolean recorded, String counts) {}
+    @JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
+    record Day(LocalDate day, double epsilon, double delta, boolean recorded, boolean onOperatorsWord, String counts) {}
 
     static Statement of(Api api, LocalDate from, LocalDate to) {
         Status status = api.status();
@@ -77,7 +79,8 @@ record Statement(
                 day,
                 budget.required("epsilon").asDouble(),
                 budget.required("delta").asDouble(),
-                budget.required("complete").asBoolean(),
+                budget.required("unrecorded_days").isEmpty(),
+                !budget.path("days_on_operators_word").isEmpty(),
                 counts);
     }
 

@@ -29,7 +29,7 @@ import tools.jackson.databind.node.ObjectNode;
         name = "get",
         header = "Read a key's count, at a minute or through time, or a catalogue's sums.",
         description =
-                "A total runs from midnight UTC, carries noise, and adds back what the caps refused. The table gives its 95%% interval and a word for its quality; other formats have every column. Needs an"
+                "A total runs from midnight UTC, and carries noise. Where it has an estimate, that adds back what the caps refused. The table gives its 95%% interval and a word for its quality; other formats have every column. Needs an"
                         + " analyst token.",
         footer = {
             "",

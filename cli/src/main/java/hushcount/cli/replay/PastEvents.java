@@ -110,7 +110,7 @@ public final class PastEvents implements Closeable {
                                 + "  " + Totals.grouped(totals.read() - readBefore) + " events counted")) {
             steps.begin(cluster.local());
             cluster.awaitFirstPlan();
-            HushcountClient client = cluster.local().client().connect();
+            HushcountClient client = cluster.local().client().oneOff().connect();
             try {
                 Destination uploader = new Uploader(client, totals, refusals);
                 for (LocalDate day : days) {

@@ -33,12 +33,15 @@ final class Replay {
     private final Spool spool;
     private final DayChoice choice;
     private final Settings settings;
-    private final @Nullable Path catalogue;
+    private final @Nullable CatalogueFile catalogue;
     private final Output output;
     private final AtomicLong releasesWritten = new AtomicLong();
     private final List<Stretch> stretches = new ArrayList<>();
     private final List<JsonNode> privacyByDay = new ArrayList<>();
     private boolean lastListsAKey;
+
+    /** @param query tells the node how to read it */
+    record CatalogueFile(Path path, Map<String, String> query) {}
 
     /** Where releases go. A release is written if it ends a span of {@code every} minutes since midnight. */
     record Output(Path folder, RowFormat format, int every) {}
@@ -46,7 +49,7 @@ final class Replay {
     /** @param privacyByDay for each day that was written, its budget, caps and noise */
     record Result(List<Stretch> stretches, List<JsonNode> privacyByDay, boolean lastListsAKey) {}
 
-    Replay(Spool spool, DayChoice choice, Settings settings, @Nullable Path catalogue, Output output) {
+    Replay(Spool spool, DayChoice choice, Settings settings, @Nullable CatalogueFile catalogue, Output output) {
         this.catalogue = catalogue;
         this.spool = spool;
         this.choice = choice;
@@ -66,11 +69,11 @@ final class Replay {
                     first = choice.firstAfter(stretches.getLast().run().last())) {
                 try (ReplayCluster cluster = new ReplayCluster(settings, first, spool.events(), catalogue != null)) {
                     if (catalogue != null) {
-                        CatalogueUpload.send(cluster.local().api(Role.OPERATOR), catalogue, Map.of());
+                        CatalogueUpload.send(cluster.local().api(Role.OPERATOR), catalogue.path(), catalogue.query());
                         // The client takes its fields from the newest plan.
                         cluster.moveClock(Minutes.firstOf(first));
                     }
-                    HushcountClient client = cluster.local().client().connect();
+                    HushcountClient client = cluster.local().client().oneOff().connect();
                     try {
                         Uploader uploader = new Uploader(client, totals, refusals);
                         record(cluster, runStretch(cluster, first, uploader));

@@ -7,9 +7,11 @@ import hushcount.cli.local.LocalNode;
 import hushcount.cli.read.Download;
 import hushcount.cli.read.ReleaseWalk;
 import hushcount.cli.send.Destination;
+import hushcount.formats.Json;
 import hushcount.formats.Minutes;
 import hushcount.formats.output.RowFormat;
 import hushcount.privacy.Publishing;
+import hushcount.server.admin.Status;
 import hushcount.server.identity.Genesis;
 import hushcount.server.identity.Role;
 import hushcount.server.settings.Lateness;
@@ -21,6 +23,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
@@ -93,7 +96,21 @@ final class ReplayCluster implements AutoCloseable {
     /** Runs the tasks side by side. They would wait out an outage, but this node never comes back. */
     void complete(List<Task> tasks) {
         CompletableFuture<?>[] running = tasks.stream().map(this::inBackground).toArray(CompletableFuture<?>[]::new);
-        CompletableFuture.anyOf(failure, CompletableFuture.allOf(running)).join();
+        CompletableFuture<?> ended = CompletableFuture.anyOf(failure, CompletableFuture.allOf(running));
+        var _ = inBackground(() -> watchForRoomUntil(ended));
+        ended.join();
+    }
+
+    private void watchForRoomUntil(CompletableFuture<?> ended) {
+        Standstill standstill = new Standstill(cluster.directory());
+        while (!ended.handle((_, _) -> true)
+                .completeOnTimeout(false, Standstill.BETWEEN_LOOKS.toMillis(), TimeUnit.MILLISECONDS)
+                .join()) {
+            Api.Response answer = cluster.api(Role.OPERATOR).read("/v1/status");
+            if (answer.status() == 200 && !ended.isDone()) {
+                standstill.check(Json.MAPPER.treeToValue(answer.json(), Status.class));
+            }
+        }
     }
 
     private CompletableFuture<?> inBackground(Task task) {

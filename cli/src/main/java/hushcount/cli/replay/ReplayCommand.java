@@ -2,6 +2,7 @@ package hushcount.cli.replay;
 
 import static hushcount.cli.replay.Replay.isPrivate;
 
+import hushcount.cli.admin.SplitOption;
 import hushcount.cli.api.Failure;
 import hushcount.cli.api.Times;
 import hushcount.cli.send.FileSource;
@@ -65,6 +66,9 @@ public final class ReplayCommand implements Callable<Integer> {
     @Nullable
     Path catalogue;
 
+    @Mixin
+    SplitOption split = new SplitOption();
+
     @Option(names = "--format", paramLabel = "FORMAT", description = "ndjson (the default), json, csv or parquet.")
     RowFormat format = RowFormat.NDJSON;
 
@@ -122,7 +126,8 @@ public final class ReplayCommand implements Callable<Integer> {
             requireCreatable(out.normalize());
             DayChoice choice = new DayChoice(spool.finish(), number(from), number(to));
             Replay.Output output = new Replay.Output(out, format, (int) every.toMinutes());
-            Replay.Result result = new Replay(spool, choice, settings, catalogue, output).run(totals, refusals);
+            var records = catalogue == null ? null : new Replay.CatalogueFile(catalogue, split.query());
+            Replay.Result result = new Replay(spool, choice, settings, records, output).run(totals, refusals);
             System.out.println(totals.reportBeside(intake.atOtherTimes(), json));
             writeManifest(result, settings.privacy());
             explain(result, spool.events(), settings.privacy());

@@ -29,8 +29,9 @@ import tools.jackson.databind.JsonNode;
 final class PartReader {
     private static final String LABEL = "label";
     private static final String ARTIST = "artist";
+    private static final String ALBUM = "album";
     /** From the widest to the narrowest. */
-    private static final List<String> GROUPS = List.of(LABEL, ARTIST, "album");
+    private static final List<String> GROUPS = List.of(LABEL, ARTIST, ALBUM);
     /** The cluster lacks the rollup or the days, or the part has too many keys. The rest of the report still stands. */
     private static final Set<Integer> UNANSWERABLE = Set.of(400, 404, 410, 413);
 
@@ -195,7 +196,24 @@ final class PartReader {
     }
 
     private List<Line> by(String name) {
+        String ids = name + "_id";
+        if (catalogueColumns().contains(ids)) {
+            Api.Response rows = overAllDays("/v1/counts", List.of(name, ids));
+            return largestFirst(lines("the rows by " + name, rows, valueOf(name), valueOf(ids)));
+        }
+        if (name.equals(ALBUM)) {
+            notes.add("The catalogue has no album_id, so a row by album is all albums of its name.");
+        }
         return linesBy(name, overAllDays("/v1/counts", List.of(name)));
+    }
+
+    private List<String> catalogueColumns() {
+        return api.read("/v1/catalogue")
+                .json()
+                .path("columns")
+                .valueStream()
+                .map(JsonNode::asString)
+                .toList();
     }
 
     private List<Line> linesBy(String name, Api.Response rows) {
@@ -223,6 +241,11 @@ final class PartReader {
     }
 
     private List<Line> lines(String part, Api.Response rows, Function<JsonNode, String> nameOf) {
+        return lines(part, rows, nameOf, row -> row.has("title") ? nameOf.apply(row) : "");
+    }
+
+    private List<Line> lines(
+            String part, Api.Response rows, Function<JsonNode, String> nameOf, Function<JsonNode, String> idOf) {
         if (!isAnswered(part, rows)) {
             return List.of();
         }
@@ -232,7 +255,7 @@ final class PartReader {
                 .valueStream()
                 .map(row -> new Line(
                         row.path("title").asString(nameOf.apply(row)),
-                        row.has("title") ? nameOf.apply(row) : "",
+                        idOf.apply(row),
                         Answer.of(row, listeners),
                         unitOf(rows)))
                 .toList();

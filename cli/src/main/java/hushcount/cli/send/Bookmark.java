@@ -15,4 +15,12 @@ interface Bookmark {
     void note(Map<TopicPartition, OffsetAndMetadata> committed);
 
     void saveIfDue();
+
+    /** The run of the cluster that keeps it; see {@link Provenance}. */
+    String run();
+
+    /** Moves on to another run if the cluster has become one, and tells whether it did. What was noted for the former is dropped. */
+    default boolean followRun() {
+        return false;
+    }
 }

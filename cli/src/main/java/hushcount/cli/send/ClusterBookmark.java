@@ -7,6 +7,7 @@ import hushcount.formats.Json;
 import hushcount.server.ingest.Bookmarks;
 import hushcount.server.ingest.Bookmarks.Place;
 import hushcount.server.ingest.Bookmarks.Places;
+import hushcount.wire.Greeting;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -30,12 +31,40 @@ final class ClusterBookmark implements Bookmark, AutoCloseable {
     private final Map<Integer, Place> unsaved = new ConcurrentHashMap<>();
     private CompletableFuture<?> saving = CompletableFuture.completedFuture(null);
     private Deadline nextSave = Deadline.after(Duration.ZERO);
+    private volatile String run;
+    private volatile String presentRun;
     private volatile Api.@Nullable Response lastAnswer;
 
-    ClusterBookmark(Api api, String group, TopicIdentity topic) {
+    ClusterBookmark(Api api, String group, TopicIdentity topic, String run) {
+        this.run = run;
+        presentRun = run;
         this.api = api;
         this.topic = topic;
-        reader = Mark.digest(List.of(topic.kafkaCluster(), topic.name(), group));
+        reader = new ConsumerGroup(group).readerOf(topic);
+    }
+
+    /** Empty if the node is of 6.0.0. */
+    static String runAt(Api api) {
+        return api.read("/v1/ingest/cluster").require().path("run").asString("");
+    }
+
+    @Override
+    public String run() {
+        return run;
+    }
+
+    @Override
+    public boolean followRun() {
+        if (presentRun.equals(run)) {
+            return false;
+        }
+        // Nodes that are upgraded from 6.0.0 only begin to tell their run.
+        boolean isAnother = !run.isEmpty();
+        if (isAnother) {
+            unsaved.clear();
+        }
+        run = presentRun;
+        return isAnother;
     }
 
     @Override
@@ -76,16 +105,17 @@ final class ClusterBookmark implements Bookmark, AutoCloseable {
     }
 
     private void startSaveIfDue() {
-        if (!unsaved.isEmpty() && saving.isDone() && nextSave.passed()) {
+        if (saving.isDone() && nextSave.passed()) {
             nextSave = Deadline.after(PERIOD);
             saving = CompletableFuture.runAsync(this::save, Thread::startVirtualThread);
         }
     }
 
     private void save() {
+        String runOfPlaces = run;
         List<Place> places = List.copyOf(unsaved.values());
         try {
-            if (!places.isEmpty()) {
+            if (isStill(runOfPlaces) && !places.isEmpty()) {
                 Api.Response answer = api.query(Bookmarks.HTTP_PATH, new Places(places));
                 lastAnswer = answer;
                 answer.require();
@@ -94,6 +124,15 @@ final class ClusterBookmark implements Bookmark, AutoCloseable {
         } catch (Failure e) {
             Progress.note("The cluster has no copy of the newest offsets yet: " + e.getMessage());
         }
+    }
+
+    /** A restored cluster lacks what its predecessor was sent, so its bookmark must not be moved past that. A halt may yet end either way. */
+    private boolean isStill(String expected) {
+        String told = runAt(api);
+        if (!told.isEmpty() && !told.equals(Greeting.HALTED)) {
+            presentRun = told;
+        }
+        return told.isEmpty() || expected.isEmpty() || told.equals(expected);
     }
 
     @Override

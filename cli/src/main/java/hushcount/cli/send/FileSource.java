@@ -35,6 +35,11 @@ public record FileSource(Path file, @Nullable FileChannel copy) {
         return file.toString().equals("-");
     }
 
+    /** A pipe may bring events as they happen. */
+    boolean mayBeEndless() {
+        return !Files.isRegularFile(isStandardInput() ? Path.of("/dev/stdin") : file);
+    }
+
     public void requireReadable() {
         if (!isStandardInput() && (Files.isDirectory(file) || !Files.isReadable(file))) {
             throw new Failure(file

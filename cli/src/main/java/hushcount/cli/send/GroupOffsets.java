@@ -16,6 +16,7 @@ import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.CommitFailedException;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
@@ -34,7 +35,7 @@ final class GroupOffsets implements ConsumerRebalanceListener {
     private final TopicIdentity topic;
     private final Positions positions;
     private final Bookmark bookmark;
-    private final String run;
+    private final Landmarks landmarks;
     private final Refusals refusals;
     /** These are paused until it is known that their offsets are of the present topic. */
     private final Set<TopicPartition> unchecked = new HashSet<>();
@@ -46,15 +47,15 @@ final class GroupOffsets implements ConsumerRebalanceListener {
     GroupOffsets(
             Consumer<?, ?> consumer,
             TopicIdentity topic,
+            Landmarks landmarks,
             Positions positions,
             Bookmark bookmark,
-            String run,
             Refusals refusals) {
         this.consumer = consumer;
         this.topic = topic;
         this.positions = positions;
         this.bookmark = bookmark;
-        this.run = run;
+        this.landmarks = landmarks;
         this.refusals = refusals;
     }
 
@@ -121,6 +122,13 @@ final class GroupOffsets implements ConsumerRebalanceListener {
         if (committed.containsKey(Provenance.EARLIER_TOPIC)) {
             startOver(committed.get(Provenance.EARLIER_TOPIC).keySet());
         }
+        if (!topic.isKnown()) {
+            committed
+                    .getOrDefault(Provenance.TRUSTED, Map.of())
+                    .forEach((partition, offset) ->
+                            Mark.landmarkOf(offset, topic).ifPresent(landmark -> landmarks.trust(partition, landmark)));
+            startOverWhereReplaced();
+        }
         consumer.resume(Set.copyOf(unchecked));
         unchecked.clear();
     }
@@ -133,7 +141,7 @@ final class GroupOffsets implements ConsumerRebalanceListener {
                         offset -> Provenance.of(
                                 offset.getValue(),
                                 topic,
-                                run,
+                                bookmark.run(),
                                 Optional.ofNullable(spots.get(offset.getKey().partition()))),
                         Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)));
     }
@@ -204,8 +212,8 @@ final class GroupOffsets implements ConsumerRebalanceListener {
         Map<TopicPartition, OffsetAndMetadata> committed = new HashMap<>(consumer.committed(partitions));
         committed
                 .values()
-                .removeIf(offset ->
-                        offset == null || Provenance.of(offset, topic, run, Optional.empty()) != Provenance.TRUSTED);
+                .removeIf(offset -> offset == null
+                        || Provenance.of(offset, topic, bookmark.run(), Optional.empty()) != Provenance.TRUSTED);
         return committed;
     }
 
@@ -225,7 +233,21 @@ final class GroupOffsets implements ConsumerRebalanceListener {
         return true;
     }
 
+    void notePolled(ConsumerRecords<byte[], byte[]> polled) {
+        if (!topic.isKnown()) {
+            landmarks.notePolled(polled);
+        }
+    }
+
+    private void startOverWhereReplaced() {
+        Set<TopicPartition> replaced = landmarks.findReplaced();
+        if (!replaced.isEmpty()) {
+            startOver(replaced);
+        }
+    }
+
     private void startOver(Set<TopicPartition> partitions) {
+        landmarks.forget(partitions);
         announceNewTopic();
         newStarts++;
         positions.startOver(partitions);
@@ -247,6 +269,13 @@ final class GroupOffsets implements ConsumerRebalanceListener {
 
     /** A turn of a running connector. */
     void keepUp() {
+        if (bookmark.followRun()) {
+            // The group's offsets are now another run's, so the check returns to the bookmark.
+            Set<TopicPartition> own = consumer.assignment();
+            positions.forget(own);
+            consumer.pause(own);
+            unchecked.addAll(own);
+        }
         if (!positions.hasUncommitted()) {
             watchTopic();
         }
@@ -273,6 +302,7 @@ final class GroupOffsets implements ConsumerRebalanceListener {
         assigned = false;
         unchecked.removeAll(partitions);
         positions.forget(partitions);
+        landmarks.forget(partitions);
     }
 
     /** A new topic that is as long as the old one brings no record, and so no commit. */
@@ -306,7 +336,7 @@ final class GroupOffsets implements ConsumerRebalanceListener {
     }
 
     /**
-     * Without topic ids, the only sign of a topic that was made again is that Kafka deletes its groups' offsets with the old one. Such
+     * Without topic ids, the first sign of a topic that was made again is that Kafka deletes its groups' offsets with the old one. Such
      * partitions begin as after a restart, which at worst brings duplicates. Tells whether there were any.
      */
     private boolean readAgainWhereOffsetsAreGone() {
@@ -317,6 +347,7 @@ final class GroupOffsets implements ConsumerRebalanceListener {
         Map<TopicPartition, OffsetAndMetadata> committed = consumer.committed(gone, COMMIT_PATIENCE);
         gone.removeIf(partition -> committed.get(partition) != null);
         if (gone.isEmpty()) {
+            startOverWhereReplaced();
             return false;
         }
         try {
@@ -340,6 +371,7 @@ final class GroupOffsets implements ConsumerRebalanceListener {
 
     private void moveTo(Map<TopicPartition, OffsetAndMetadata> offsets) {
         positions.forget(offsets.keySet());
+        landmarks.forget(offsets.keySet());
         consumer.assignment().stream()
                 .filter(offsets::containsKey)
                 .forEach(partition -> consumer.seek(partition, offsets.get(partition)));
@@ -347,7 +379,8 @@ final class GroupOffsets implements ConsumerRebalanceListener {
 
     private void commit(Map<TopicPartition, OffsetAndMetadata> offsets) {
         Map<TopicPartition, OffsetAndMetadata> marked = new HashMap<>(offsets);
-        marked.replaceAll((_, offset) -> Mark.signed(offset, Mark.Signature.of(topic, run)));
+        marked.replaceAll((partition, offset) ->
+                Mark.signed(offset, Mark.Signature.of(topic, bookmark.run()), landmarks.of(partition)));
         consumer.commitSync(marked, COMMIT_PATIENCE);
         bookmark.note(offsets);
     }

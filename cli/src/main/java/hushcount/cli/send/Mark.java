@@ -1,5 +1,6 @@
 package hushcount.cli.send;
 
+import hushcount.cli.send.Landmarks.Landmark;
 import hushcount.formats.Json;
 import hushcount.server.identity.Sha256;
 import java.nio.ByteBuffer;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 record Mark(String options) {
     private static final String NAME = "hushcount";
     private static final Pattern SIGNATURE = Pattern.compile(NAME + " kafka=(\\S+) topic=(\\S+) run=(\\S*)");
+    private static final Pattern LANDMARK = Pattern.compile(" seen=(\\d{1,18}):(\\d{1,10})");
     private static final int DIGEST_CHARACTERS = 16;
 
     /** What a commit was for; see {@link Provenance}. */
@@ -42,9 +44,17 @@ record Mark(String options) {
     }
 
     /** The offset must be {@link #plain} or {@link #held}. */
-    static OffsetAndMetadata signed(OffsetAndMetadata marked, Signature by) {
-        String metadata = "%s kafka=%s topic=%s run=%s%s"
-                .formatted(NAME, by.kafka, by.topicId, by.run, marked.metadata().substring(NAME.length()));
+    static OffsetAndMetadata signed(OffsetAndMetadata marked, Signature by, Optional<Landmark> landmark) {
+        String seen = landmark.map(one -> " seen=" + one.offset() + ":" + one.checksum())
+                .orElse("");
+        String metadata = "%s kafka=%s topic=%s run=%s%s%s"
+                .formatted(
+                        NAME,
+                        by.kafka,
+                        by.topicId,
+                        by.run,
+                        seen,
+                        marked.metadata().substring(NAME.length()));
         return new OffsetAndMetadata(marked.offset(), marked.leaderEpoch(), metadata);
     }
 
@@ -53,6 +63,14 @@ record Mark(String options) {
         return Optional.of(SIGNATURE.matcher(committed.metadata()))
                 .filter(Matcher::lookingAt)
                 .map(parts -> new Signature(parts.group(1), parts.group(2), parts.group(3)));
+    }
+
+    /** None if Kafka gave the topic an id, or the offset is another Kafka cluster's. */
+    static Optional<Landmark> landmarkOf(OffsetAndMetadata committed, TopicIdentity topic) {
+        Matcher parts = LANDMARK.matcher(committed.metadata());
+        return signatureOf(committed)
+                .filter(signed -> signed.kafka.equals(Signature.of(topic, "").kafka) && parts.find())
+                .map(_ -> new Landmark(Long.parseLong(parts.group(1)), Long.parseLong(parts.group(2))));
     }
 
     OffsetAndMetadata held(OffsetAndMetadata offset, long firstUnread) {

@@ -42,6 +42,11 @@ public interface Refusals extends Closeable {
     /** Keeping each record's text until its verdict costs time, so it is done only on request. */
     boolean needsRecords();
 
+    /** Whether the user has chosen to have losses noted here, where they would otherwise stop a connector. */
+    default boolean excusesLosses() {
+        return needsRecords();
+    }
+
     void add(Refused refused) throws IOException;
 
     /** Passes on what was added. */

@@ -30,13 +30,13 @@ import picocli.CommandLine.Parameters;
         header = "Send events, and retry until each has a verdict.",
         description =
                 "Reads NDJSON, a JSON array or CSV with a header, plain or gzipped, or Parquet. An event has event_id, user,"
-                        + " time and the key's fields. Sending a file again is safe: what was counted comes back as a"
-                        + " duplicate. Needs an ingest token.",
+                        + " time and the key's fields. Sending a file again counts nothing twice: what was counted comes back"
+                        + " as a duplicate, or as late once its day's ids are erased. Needs an ingest token.",
         exitCodeListHeading = "%nExit codes:%n",
         exitCodeList = {
-            "0:Every event has a verdict. Some may be early or capped, and up to 1%% late.",
+            "0:Every event has a verdict. Some may be early or capped.",
             "1:Some of the input was not read or got no verdict, or over 1%% was late.",
-            "3:Every event has a verdict, but some are invalid."
+            "3:Every event has a verdict, but some are invalid, or up to 1%% late."
         },
         footer = {
             "",
@@ -98,10 +98,25 @@ public final class SendCommand implements Callable<Integer> {
     private int sendFiles() throws IOException, InterruptedException {
         List<FileSource> sources = files.stream().map(FileSource::new).toList();
         sources.forEach(FileSource::requireReadable);
-        try (HushcountClient client = connection.client().deadline(deadline).connect();
+        HushcountClient.Builder settings = connection.client().deadline(deadline);
+        try (HushcountClient client = (dryRun || sources.stream().noneMatch(FileSource::mayBeEndless)
+                                ? settings.oneOff()
+                                : settings)
+                        .connect();
                 Refusals refusals = refused.open(sources)) {
             RowRules rules = rules(client, true);
-            return send(destination -> sources.forEach(source -> source.sendTo(destination, rules)), client, refusals);
+            return send(destination -> sendAll(sources, destination, rules, client), client, refusals);
+        }
+    }
+
+    /** A pipe that is left before its end may have had more to come. */
+    private static void sendAll(
+            List<FileSource> sources, Destination destination, RowRules rules, HushcountClient client) {
+        try {
+            sources.forEach(source -> source.sendTo(destination, rules));
+        } catch (RuntimeException e) {
+            client.noteFailure();
+            throw e;
         }
     }
 
@@ -117,10 +132,8 @@ public final class SendCommand implements Callable<Integer> {
             throw Failure.misuse("choose --ids-from-offsets or --ids-from-content");
         }
         Kafka kafka = options.load();
-        try (HushcountClient client = connection.client().connect();
-                Refusals refusals = options.refusedTopic == null || dryRun
-                        ? refused.open(List.of())
-                        : new RefusalTopic(kafka, options.refusedTopic)) {
+        try (HushcountClient client = connection.client().oneOff().connect();
+                Refusals refusals = refusalsOf(options, kafka)) {
             ConsumerGroup group = group(options, kafka);
             System.err.println("Reading " + options.topic() + " in the consumer group " + group.name() + ".");
             TopicRecords records = new TopicRecords(
@@ -128,17 +141,26 @@ public final class SendCommand implements Callable<Integer> {
                             rules(client, !options.idsFromOffsets),
                             registry(options, kafka),
                             options.idsFromOffsets,
-                            refusals.needsRecords()),
+                            refusals.excusesLosses()),
                     !dryRun);
             Mark mark = new Mark(
                     Mark.digest(List.of(layoutOptions.meaning(), options.idsFromOffsets, options.registry != null)));
-            TopicSource source =
-                    new TopicSource(kafka, connection.api(Role.INGEST), group, mark, options, records, refusals);
+            TopicSource source = new TopicSource(
+                    kafka, connection.api(Role.INGEST), group, mark, options, records, refusals, client::readFrom);
             try (Closeable _ =
                     options.metrics == null ? null : TopicMetrics.serve(options.metrics, totals, source, connection)) {
                 return send(source, client, refusals);
             }
         }
+    }
+
+    private Refusals refusalsOf(TopicOptions options, Kafka kafka) throws IOException {
+        if (dryRun || refused.file != null) {
+            return refused.open(List.of());
+        }
+        return options.refusedTopic == null
+                ? new LostRecords(LostRecords.FILE)
+                : new RefusalTopic(kafka, options.refusedTopic);
     }
 
     private RowRules rules(HushcountClient client, boolean readIds) throws IOException {
@@ -176,10 +198,10 @@ public final class SendCommand implements Callable<Integer> {
 
     private int send(Source source, HushcountClient client, Refusals refusals) throws IOException {
         try (NodeWatch _ = new NodeWatch(connection.api(Role.INGEST))) {
-            long invalid = dryRun
+            long unusable = dryRun
                     ? rehearse(source, new DryRun(refusals))
                     : upload(source, new Uploader(client, totals, refusals));
-            return invalid > 0 ? SOME_INVALID : 0;
+            return unusable > 0 ? SOME_INVALID : 0;
         }
     }
 
@@ -212,7 +234,7 @@ public final class SendCommand implements Callable<Integer> {
         if (totals.of(Verdict.LATE) > MOST_LATE_SHARE * (totals.acknowledged() + totals.refused())) {
             throw new Failure("over 1 in 100 events were late, so the figures of their time lack them.");
         }
-        return totals.of(Verdict.INVALID);
+        return totals.of(Verdict.INVALID) + totals.of(Verdict.LATE);
     }
 
     private void advise(Verdict verdict, Function<TimeAdvice, String> words) throws IOException {

@@ -44,7 +44,9 @@ final class TopicOptions extends KafkaOptions {
     @Nullable
     String refusedTopic;
 
-    @Option(names = "--unique-keys", description = "Read a compacted topic, in which no two events have the same key.")
+    @Option(
+            names = "--unique-keys",
+            description = "Read a topic that is or may be compacted. If it is, no two events may have the same key.")
     boolean uniqueKeys;
 
     @Option(names = "--until-end", description = "Stop at the end that the topic had at the start.")

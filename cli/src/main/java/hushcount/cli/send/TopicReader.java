@@ -36,6 +36,7 @@ record TopicReader(
                     .sum();
             lags.accept(lag);
             records.pass(polled, lag, destination);
+            offsets.notePolled(polled);
             positions.noteGiven(polled.nextOffsets());
             return atEnd.getAsBoolean();
         } catch (NoOffsetForPartitionException _) {

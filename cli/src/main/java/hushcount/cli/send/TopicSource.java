@@ -4,6 +4,7 @@ import hushcount.cli.api.Api;
 import hushcount.cli.api.Deadline;
 import hushcount.cli.api.Failure;
 import hushcount.cli.kafka.Kafka;
+import hushcount.client.Backlog;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
@@ -12,8 +13,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
@@ -33,6 +38,8 @@ final class TopicSource implements Source {
     private final TopicOptions options;
     private final Refusals refusals;
     private final TopicRecords records;
+    private final BiConsumer<String, Backlog> watermarks;
+    private final TopicBacklog backlog = new TopicBacklog(System::nanoTime);
     private volatile long lag;
     private volatile long lastPollMillis = System.currentTimeMillis();
     private volatile boolean stopping;
@@ -45,7 +52,8 @@ final class TopicSource implements Source {
             Mark mark,
             TopicOptions options,
             TopicRecords records,
-            Refusals refusals) {
+            Refusals refusals,
+            BiConsumer<String, Backlog> watermarks) {
         this.kafka = kafka;
         this.api = api;
         this.group = group;
@@ -53,6 +61,7 @@ final class TopicSource implements Source {
         this.options = options;
         this.refusals = refusals;
         this.records = records;
+        this.watermarks = watermarks;
     }
 
     @Override
@@ -63,15 +72,24 @@ final class TopicSource implements Source {
             // The first contact, which names a missing topic or login better than the admin would.
             kafka.partitions(consumer, options.topic());
             TopicIdentity topic = TopicIdentity.of(admin, options.topic());
-            refuseCompaction(admin);
-            try (ClusterBookmark bookmark = new ClusterBookmark(api, group.name(), topic)) {
-                Run run = new Run(consumer, topic, bookmark, destination);
+            if (!options.uniqueKeys) {
+                refuseCompaction(admin, options.topic());
+            }
+            try (ClusterBookmark bookmark = new ClusterBookmark(api, group.name(), topic, ClusterBookmark.runAt(api));
+                    Consumer<byte[], byte[]> prober = topic.isKnown() ? null : kafka.consumer(null)) {
+                Landmarks landmarks =
+                        new Landmarks(expected -> prober == null ? Set.of() : Landmarks.lackingIn(prober, expected));
+                Run run = new Run(consumer, admin, topic, landmarks, bookmark, destination);
                 if (records.areCommitted()) {
+                    watermarks.accept(group.sourceOf(topic), backlog);
                     run.deliver();
                 } else {
                     run.rehearse();
                 }
             }
+        } catch (IOException | RuntimeException e) {
+            backlog.noteFailure(options.untilEnd);
+            throw e;
         } finally {
             admin.close(Duration.ZERO);
             stopped = true;
@@ -79,25 +97,24 @@ final class TopicSource implements Source {
     }
 
     /** The holes that compaction leaves cannot be told from those of transactions, so no gap would show. */
-    private void refuseCompaction(Admin admin) {
+    static void refuseCompaction(Admin admin, String topic) {
         try {
-            if (!options.uniqueKeys && Kafka.isCompacted(admin, options.topic())) {
+            if (Kafka.isCompacted(admin, topic)) {
                 throw new Failure(
                         "the topic's cleanup.policy has 'compact', so Kafka may delete records before they are"
                                 + " read, and leave no trace. Set it to 'delete', or give --unique-keys if no two events share a key.");
             }
-        } catch (AuthorizationException e) {
-            Progress.note(
-                    "This login may not read the topic's settings. If the topic is compacted, records can be lost unseen.");
-        } catch (UnsupportedVersionException | InvalidRequestException e) {
-            Progress.note(
-                    "These brokers do not show the topic's settings. If the topic is compacted, records can be lost unseen.");
+        } catch (AuthorizationException | UnsupportedVersionException | InvalidRequestException e) {
+            throw new Failure(
+                    "Kafka does not show this login the topic's settings, and a compacted topic can lose records without a"
+                            + " trace. Allow it DescribeConfigs, or give --unique-keys if the topic is not compacted.");
         }
     }
 
     /** Polls until it is stopped or at the end, through any outage of Kafka. */
     private final class Run {
         private final Consumer<byte[], byte[]> consumer;
+        private final Admin admin;
         private final TopicIdentity topic;
         private final Positions positions = new Positions(mark);
         private final GroupOffsets offsets;
@@ -105,11 +122,17 @@ final class TopicSource implements Source {
         private Map<TopicPartition, Long> ends;
         private int newStartsOfEnds;
 
-        Run(Consumer<byte[], byte[]> consumer, TopicIdentity topic, Bookmark bookmark, Destination destination) {
+        Run(
+                Consumer<byte[], byte[]> consumer,
+                Admin admin,
+                TopicIdentity topic,
+                Landmarks landmarks,
+                Bookmark bookmark,
+                Destination destination) {
             this.consumer = consumer;
+            this.admin = admin;
             this.topic = topic;
-            String run = api.read("/v1/ingest/cluster").require().path("run").asString("");
-            offsets = new GroupOffsets(consumer, topic, positions, bookmark, run, refusals);
+            offsets = new GroupOffsets(consumer, topic, landmarks, positions, bookmark, refusals);
             reader = new TopicReader(consumer, offsets, positions, records, destination);
             ends = presentEnds();
         }
@@ -131,6 +154,9 @@ final class TopicSource implements Source {
                 readToEnd();
                 offsets.commitAll();
             } while (!stopping && newStartsOfEnds != offsets.newStarts());
+            if (!stopping) {
+                backlog.noteGroupAtFirstEnds();
+            }
         }
 
         private void readToEnd() throws IOException {
@@ -138,11 +164,39 @@ final class TopicSource implements Source {
             for (boolean atEnd = false; !stopping && !atEnd; ) {
                 atEnd = step(() -> options.untilEnd && offsets.isAssigned() && isGroupAtEnd());
                 reader.flush();
+                measureBacklog();
                 if (nextCommit.passed()) {
                     nextCommit = Deadline.after(COMMIT_PERIOD);
                     offsets.keepUp();
                 }
             }
+        }
+
+        private void measureBacklog() {
+            Map<TopicPartition, Long> places = new HashMap<>();
+            try {
+                if (offsets.isAssigned()) {
+                    consumer.assignment().forEach(own -> places.put(own, consumer.position(own, Duration.ZERO)));
+                }
+                backlog.note(
+                        places,
+                        consumer.partitionsFor(topic.name(), Duration.ZERO).size(),
+                        this::askForEnds);
+            } catch (KafkaException unknown) {
+                // The next poll finds the offsets or the topic, or says why not.
+            }
+        }
+
+        /** With the records of open transactions, which are a backlog too. */
+        private CompletableFuture<Map<TopicPartition, Long>> askForEnds(Set<TopicPartition> partitions) {
+            return admin.listOffsets(
+                            partitions.stream().collect(Collectors.toMap(own -> own, _ -> OffsetSpec.latest())))
+                    .all()
+                    .toCompletionStage()
+                    .toCompletableFuture()
+                    .thenApply(found -> found.entrySet().stream()
+                            .collect(Collectors.toMap(
+                                    Map.Entry::getKey, end -> end.getValue().offset())));
         }
 
         /** Those that the topic had at the start, or when it was found to be a new one. */

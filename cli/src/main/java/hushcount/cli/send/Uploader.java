@@ -128,7 +128,7 @@ public final class Uploader implements Destination {
         if (full.hasEvent()) {
             foundFields.add(full.fields());
         }
-        boolean inDoubt = full.lostEvent() && !refusals.needsRecords() && !foundFields.contains(full.fields());
+        boolean inDoubt = full.lostEvent() && !refusals.excusesLosses() && !foundFields.contains(full.fields());
         return inDoubt ? Receipt.NO_VERDICT : Receipt.FINAL;
     }
 
@@ -136,7 +136,7 @@ public final class Uploader implements Destination {
         int early = verdicts.count(Verdict.EARLY);
         boolean hasOthers = early + verdicts.count(Verdict.INVALID) < verdicts.size();
         long inARow = earlyInARow.updateAndGet(before -> hasOthers ? 0 : before + early);
-        return inARow >= MANY_EARLY && !refusals.needsRecords() ? Receipt.EARLY : Receipt.FINAL;
+        return inARow >= MANY_EARLY && !refusals.excusesLosses() ? Receipt.EARLY : Receipt.FINAL;
     }
 
     private Receipt account(Receipt before, Judged judged) {

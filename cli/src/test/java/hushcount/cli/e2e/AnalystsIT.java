@@ -118,7 +118,7 @@ class AnalystsIT {
         assertThat(as(token, "top").ok()).contains("Déjà Vu").doesNotContain("t2", "t3");
         assertThat(as(token, "export --key track --format csv").ok().lines()).hasSize(2);
         as(token, "get label=Rival --group-by album").failsWith("The catalogue has no track with label");
-        as(token, "get track=t2").failsWith("no key {track=t2}");
+        as(token, "get track=t2").failsWith("no key with track t2");
 
         assertThat(run("admin token list").ok()).containsPattern("harbour +analyst +never +--where label=Harbour");
         assertThat(run("admin audit").ok()).contains("harbour for role analyst with --where label=Harbour");

@@ -31,7 +31,7 @@ class ConfigDuringUpgradeIT {
                 }
                 exchange.sendResponseHeaders(200, 0);
                 exchange.getResponseBody()
-                        .write(Json.write(Map.of("level", 5, "from_day", "2026-03-06", "settings", Settings.DEFAULT)));
+                        .write(Json.write(Map.of("level", 6, "from_day", "2026-03-06", "settings", Settings.DEFAULT)));
             }
         });
         node.createContext(Ticket.PATH, exchange -> {
@@ -58,7 +58,6 @@ class ConfigDuringUpgradeIT {
         }
         assertThat(sent)
                 .extracting(settings -> settings.privacy().versions())
-                .containsExactly(Level.at(5).rules());
-        assertThat(sent).noneMatch(settings -> settings.lateness().wholeDay());
+                .containsExactly(Level.at(6).rules());
     }
 }

@@ -4,10 +4,14 @@ import static java.time.Duration.ofHours;
 import static java.time.Duration.ofMinutes;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.cli.api.Api;
 import hushcount.cli.local.LocalCluster;
 import hushcount.client.HushcountClient;
+import hushcount.fixtures.Eventually;
 import hushcount.fixtures.KnownBug;
+import hushcount.fixtures.Lengthy;
 import hushcount.formats.Json;
+import hushcount.server.identity.Role;
 import hushcount.server.settings.SettingsToml;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,6 +19,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.assertj.core.api.InstanceOfAssertFactories;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -45,6 +50,40 @@ class DelayedFeedIT {
                             + row.required("delayed"))
                     .containsExactly("DE 1200 false", "US 300 true");
             aBacklogCountsUntilMidnightAndIsThenMarked(cli, cluster, work);
+        }
+    }
+
+    @Test
+    @Lengthy
+    void aPipeThatIsKilledHasItsEveningMarkedButProducersThatRunOrEndHaveNot(@TempDir Path work) throws Exception {
+        Instant noon = Instant.parse("2026-03-06T12:00:00Z");
+        Instant evening = noon.plus(ofHours(6));
+        try (LocalCluster cluster = start(work, noon);
+                HushcountClient _ = cluster.client().connect()) {
+            cluster.client().source("job").connect().close();
+            cluster.setClock(evening);
+            try (Cli.Run pipe = Cli.in(work).start("send", "--dir", cluster.directory(), "-")) {
+                Eventually.await(
+                        "both producers to be known",
+                        () -> Files.readString(cluster.nodes().getFirst().log())
+                                        .split("Expecting watermarks", -1)
+                                        .length
+                                > 2);
+                pipe.process().destroyForcibly().onExit().join();
+            }
+            cluster.setClock(evening.plus(ofHours(7)));
+
+            Api api = cluster.api(Role.ANALYST);
+            Eventually.await(
+                    "the incident",
+                    () -> !api.read("/v1/incidents")
+                            .require()
+                            .required("incidents")
+                            .isEmpty());
+            assertThat(api.read("/v1/incidents").require().required("incidents"))
+                    .map(one -> Instant.parse(one.required("first_minute").asString()))
+                    .singleElement(InstanceOfAssertFactories.INSTANT)
+                    .isBetween(evening.minus(ofMinutes(2)), evening);
         }
     }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.cli.setup.DirectoryLock;
 import hushcount.fixtures.Eventually;
+import hushcount.fixtures.KnownBug;
 import hushcount.fixtures.Lengthy;
 import hushcount.formats.Json;
 import hushcount.server.settings.Settings;
@@ -87,9 +88,10 @@ class OfflineIT {
         // A new release is a known key on the days around its date, whatever was played.
         // The stray event of the 8th moves the clock past the other's date.
         Files.writeString(
-                work.resolve("titles.csv"), "track,title,released\nb,Everywhere,2026-03-06\na,Secret,2026-03-08\n");
+                work.resolve("titles.csv"),
+                "track,title,artist,released\nb,Everywhere,Ada|Bo,2026-03-06\na,Secret,Ada,2026-03-08\n");
 
-        Cli.Run run = replayDays("out", "--config", "rollup.toml", "--catalogue", "titles.csv");
+        Cli.Run run = replayDays("out", "--config", "rollup.toml", "--catalogue", "titles.csv", "--split", "artist=|");
 
         assertThat(run.err()).contains("2025-01-29 to 2999-06-01", "--from");
         assertWritten("out", "2026-03-05", "2026-03-06", "2026-03-07");
@@ -102,7 +104,7 @@ class OfflineIT {
         assertThat(counts("by-track/2026-03-07T2359Z")).hasSize(1);
         assertThat(work.resolve("out/by-track/2026-03-07T2359Z.ndjson"))
                 .content()
-                .contains("Everywhere");
+                .contains("Everywhere", "Ada; Bo");
         assertThat(work.resolve("out/replay.json"))
                 .content()
                 .contains("\"known_keys\":true")
@@ -194,6 +196,39 @@ class OfflineIT {
         }
     }
 
+    @Test
+    @KnownBug(ids = "N2205", shownBy = "the secrets that are left")
+    void norDoesOneWhoseProcessesAreAllKilledAtOnce() throws IOException, InterruptedException {
+        Files.writeString(work.resolve("plays"), "");
+        Path temporary = Files.createDirectory(work.resolve("tmp"));
+        Cli.Run run = Cli.in(work)
+                .with("HUSHCOUNT_JAVA_OPTS", "-Djava.io.tmpdir=" + temporary)
+                .start((Object[]) "replay plays --out out --from 2026-03-05 --to 2027-03-05".split(" "));
+        try {
+            run.await(() -> Files.exists(work.resolve("out/2026-03-05T0000Z.ndjson")));
+        } finally {
+            List<ProcessHandle> all = Stream.concat(
+                            run.process().descendants(), Stream.of(run.process().toHandle()))
+                    .toList();
+            // Stopped first, or one could clean up after another.
+            new ProcessBuilder(Stream.concat(
+                                    Stream.of("kill", "-STOP"), all.stream().map(one -> Long.toString(one.pid())))
+                            .toList())
+                    .start()
+                    .waitFor();
+            all.forEach(ProcessHandle::destroyForcibly);
+            Eventually.await(
+                    "all have ended",
+                    () -> all.stream().allMatch(one -> one.info().command().isEmpty()));
+        }
+
+        try (Stream<Path> left = Files.walk(temporary)) {
+            assertThat(left.filter(Files::isRegularFile))
+                    .as("the secrets that are left")
+                    .noneMatch(file -> file.endsWith("node.json"));
+        }
+    }
+
     private Cli.Run replayDays(String out, String... options) {
         Cli.Run run = Cli.in(work)
                 .run(Stream.concat(Stream.of("replay", "plays", "--every", "1d", "--out", out), Stream.of(options))
@@ -213,9 +248,12 @@ class OfflineIT {
                 .containsExactly(days);
     }
 
+    /** Noise alone lists a new release on one day in ten, and such a row is unconfirmed. */
     private List<Long> counts(String release) throws IOException {
         return Files.readAllLines(work.resolve("out/" + release + ".ndjson")).stream()
-                .map(line -> Json.MAPPER.readTree(line).required("count").asLong())
+                .map(Json.MAPPER::readTree)
+                .filter(row -> !row.path("unconfirmed").asBoolean(false))
+                .map(row -> row.required("count").asLong())
                 .toList();
     }
 

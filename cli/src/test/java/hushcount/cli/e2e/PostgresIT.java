@@ -165,7 +165,8 @@ class PostgresIT {
         assertThat(answers.getFirst().getFirst()).endsWith("|2|1410");
         assertThat(rows(blocks.getFirst().replace("hushcount_in(parts, region)", "parts")))
                 .as("as 6.0.0's guide has it")
-                .isEqualTo(answers.getFirst());
+                .hasSize(3)
+                .allMatch(row -> row.split("\\|", -1)[3].equals("null"));
         assertThat(answers.get(1))
                 .hasSize(3)
                 .allMatch(row -> row.contains("|null|null|null|") && row.contains("lacks"));
@@ -187,8 +188,8 @@ class PostgresIT {
                 .read("/v1/ratio?track=hit&type=skip&over.type=play&since=1d&minute=2026-03-06")
                 .require();
         assertIsRatio(database.rows("hushcount", "by_type", """
-                        SELECT (hushcount_ratio(hushcount_sum(parts) FILTER (WHERE type = 'skip'),
-                                                hushcount_sum(parts) FILTER (WHERE type = 'play'))).*
+                        SELECT (hushcount_ratio(hushcount_sum(hushcount_in(parts, 'skip')),
+                                                hushcount_sum(hushcount_in(parts, 'play')))).*
                         FROM label_daily WHERE track = 'hit' AND day = '2026-03-06'""").getFirst(), ratio);
 
         cli.run("export", "--to", database.url("regions"), "--key=region", "--from=2026-03-06")
@@ -216,6 +217,7 @@ class PostgresIT {
 
     private void mistakesAreRefused() {
         cli.run("export", "--to", database.url("public"), "--key=track,type").failsWith("Name another schema");
+        cli.run("export", "--to", database.url("watch"), "--key=track,released").failsWith("other than the watch list");
         cli.run("export", "--to", database.url("public"), "region=US").isMisuse("takes only");
         Cli.Run wrong = cli.run("export", "--to", "jdbc:postgresql://127.0.0.1:port/counts?password=hunter2");
         wrong.isMisuse("--to must be");

@@ -40,13 +40,6 @@ class SkipRateIT {
                     .with("HUSHCOUNT_TOKEN", cluster.token(Role.ANALYST));
             Cli script = new Cli(Cli.ROOT.resolve("examples/skip_rate.py"), work, cli.environment());
 
-            // The cap on one key refuses each listener's last skip, which leaves 2 skips for 4 plays.
-            listen(1000, "looped", "play skip play play skip play skip");
-            publish(cluster, cli);
-            List<Double> looped = percentsIn(script.run("looped").ok());
-            // The tallies sample at random, so it is SkipRatesTest, with seeds, that asks for the true 75%.
-            assertThat(looped.get(2)).isGreaterThan(58);
-
             for (int track = 0; track < 20; track++) {
                 listen(1500, "t" + track, "play");
                 listen(500, "t" + track, "play skip");
@@ -60,6 +53,16 @@ class SkipRateIT {
             assertThat(script.run("t0", "1m").ok()).startsWith("25.0% skipped");
             script.run("unplayed").failsWith("cannot be told from zero");
             cli.run("get", "track=t0", "type=skip", "--over", "kind=play").failsWith("kind");
+
+            // The cap on one key refuses each listener's last skip, which leaves 2 skips for 4 plays where there were
+            // 3.
+            listen(3000, "looped", "play skip play play skip play skip");
+            publish(cluster, cli);
+            script.run("looped").failsWith("has no estimate");
+            assertThat(cli.run("get", "track=looped", "region=US", "--format", "csv")
+                            .ok())
+                    .as("the main key's row, whose estimate is saturated")
+                    .contains(",true");
         }
     }
 

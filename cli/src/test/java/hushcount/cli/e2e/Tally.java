@@ -55,7 +55,7 @@ public final class Tally {
     }
 
     /** Sends through the Java client, and returns the statuses. */
-    List<String> send(HushcountClient client, List<Play> plays) throws Exception {
+    public List<String> send(HushcountClient client, List<Play> plays) throws Exception {
         Verdicts verdicts =
                 client.send(plays.stream().map(Play::event).toList()).get(Cli.PATIENCE.toSeconds(), TimeUnit.SECONDS);
         List<String> statuses = new ArrayList<>();

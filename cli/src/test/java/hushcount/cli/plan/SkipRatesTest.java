@@ -13,6 +13,7 @@ import hushcount.privacy.Interval;
 import hushcount.privacy.KeySpec;
 import hushcount.privacy.Lookups;
 import hushcount.privacy.Parameters;
+import hushcount.privacy.RuleVersions;
 import hushcount.privacy.adaptive.CapChooser;
 import hushcount.privacy.estimate.Estimate;
 import hushcount.privacy.estimate.Ratio;
@@ -57,17 +58,26 @@ class SkipRatesTest {
         assertThat(held).isGreaterThanOrEqualTo(shown * 95 / 100);
     }
 
+    /** On a day without refused listeners, so that only the ratio's corners can hold the rate. */
     @Test
     void soTheyDoWhereTheCapOnOneKeyRefusesOnlySkips() {
         int held = 0;
         for (int listeners = 1000; listeners < 3000; listeners += 100) {
-            Map<Integer, Figure> figures = figuresOf(new Looping(listeners), firstDay(Parameters.EXACT_EPSILON));
+            Map<Integer, Figure> figures = figuresOf(
+                    new Looping(listeners), firstDay(Parameters.EXACT_EPSILON).withVersions(new RuleVersions(3, 6)));
             Ratio rate = Ratio.of(requireNonNull(figures.get(1)).term, requireNonNull(figures.get(0)).term)
                     .orElseThrow();
             assertThat(rate.value()).as("the caps keep 2 skips for 4 plays").isCloseTo(0.5, within(0.01));
             held += rate.low() <= 0.75 && 0.75 <= rate.high() ? 1 : 0;
         }
         assertThat(held).isGreaterThanOrEqualTo(19);
+    }
+
+    @Test
+    void refusedListenersShowThatItIsTheSkipsWhichAreRefused() {
+        assertThat(figuresOf(new Looping(3000), firstDay(Parameters.EXACT_EPSILON)))
+                .as("the figures that have an upper end")
+                .containsOnlyKeys(0);
     }
 
     /** Each plays one track 4 times, as the key 0, and skips it 3 times, as the key 1. */

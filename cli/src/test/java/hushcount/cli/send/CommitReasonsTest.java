@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.cli.api.Failure;
 import hushcount.cli.send.ModelTopic.Place;
-import hushcount.fixtures.KnownBug;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -23,6 +22,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** The connector's own reading and committing against a model of Kafka, with the reasons recorded outside it. */
@@ -102,7 +102,6 @@ class CommitReasonsTest {
     }
 
     @Test
-    @KnownBug(ids = "L1075", shownBy = "committed without a reason")
     void withoutTopicIdsAnOffsetThatOutlivesItsTopicIsNotTrusted() throws IOException {
         History history = new History(0, false);
         TopicPartition partition = history.topic.partitions.getFirst();
@@ -115,6 +114,27 @@ class CommitReasonsTest {
         history.new Connector("song", true).work();
 
         history.checkReasons();
+    }
+
+    @Test
+    void aRunningConnectorSendsARestoredClusterWhatItsBookmarkLacks() throws IOException {
+        History history = new History(0, true);
+        TopicPartition partition = history.topic.partitions.getFirst();
+        History.Connector connector = history.new Connector("song", true);
+        history.topic.append(partition, play("song"));
+        connector.work();
+        Map<Integer, Bookmark.Spot> backup = history.bookmark.read();
+        Set<Place> backedUp = Set.copyOf(history.accounted);
+        history.topic.append(partition, play("song"));
+        connector.work();
+
+        history.bookmark.saved.putAll(backup);
+        history.bookmark.nextRun = "restored";
+        history.accounted.retainAll(backedUp);
+        connector.work();
+
+        history.checkReasons();
+        assertThat(history.isAtEnd()).isTrue();
     }
 
     private static void checkHistories(boolean hasIds) throws IOException {
@@ -250,8 +270,9 @@ class CommitReasonsTest {
                 var identity = new TopicIdentity(
                         ModelTopic.NAME, "kafka", _ -> hasIds ? new Uuid(1, topic.generation) : Uuid.ZERO_UUID);
                 Positions positions = new Positions(new Mark(wantedKind));
-                ofRun.belongTo(identity);
-                offsets = new GroupOffsets(member, identity, positions, ofRun, run, new RefusalSamples(""));
+                ofRun.belongTo(identity, run);
+                offsets = new GroupOffsets(
+                        member, identity, new Landmarks(topic::lacking), positions, ofRun, new RefusalSamples(""));
                 reader = new TopicReader(member, offsets, positions, new TopicRecords(rules, true), this);
             }
 
@@ -337,8 +358,11 @@ class CommitReasonsTest {
         private final Map<Integer, Spot> saved = new HashMap<>();
         private final Map<Integer, Spot> unsaved = new HashMap<>();
         private TopicIdentity topic;
+        private String run;
+        private @Nullable String nextRun;
 
-        void belongTo(TopicIdentity ofNewRun) {
+        void belongTo(TopicIdentity ofNewRun, String ofCluster) {
+            run = ofCluster;
             topic = ofNewRun;
             unsaved.clear();
         }
@@ -357,6 +381,21 @@ class CommitReasonsTest {
         @Override
         public void saveIfDue() {
             saved.putAll(unsaved);
+        }
+
+        @Override
+        public String run() {
+            return run;
+        }
+
+        @Override
+        public boolean followRun() {
+            if (nextRun == null) {
+                return false;
+            }
+            belongTo(topic, nextRun);
+            nextRun = null;
+            return true;
         }
     }
 }

@@ -85,6 +85,20 @@ final class ModelTopic {
         withOldOffset.addAll(groupOffsets.keySet());
     }
 
+    Set<TopicPartition> lacking(Map<TopicPartition, Landmarks.Landmark> expected) {
+        MockConsumer<byte[], byte[]> reader = new MockConsumer<>("none") {
+            @Override
+            public synchronized void seek(TopicPartition partition, long offset) {
+                super.seek(partition, offset);
+                byte[] value = logs.get(partition).get((int) offset).getBytes(UTF_8);
+                addRecord(new ConsumerRecord<>(NAME, partition.partition(), offset, null, value));
+            }
+        };
+        reader.updateBeginningOffsets(earliest);
+        partitions.forEach(partition -> reader.updateEndOffsets(Map.of(partition, end(partition))));
+        return Landmarks.lackingIn(reader, expected);
+    }
+
     /** A member that reads every partition, unless it is given some. One commit in five is lost. */
     final class Member extends MockConsumer<byte[], byte[]> {
         private final Map<TopicPartition, Long> positions = new HashMap<>();

@@ -21,8 +21,10 @@ class ProvenanceTest {
 
     @Test
     void anOffsetThatWasSetByHandOrByMirrorMakerIsTrusted() {
-        OffsetAndMetadata mirrored = Mark.signed(OF_RELEASE_6, Mark.Signature.of(topic("another", 2), "live"));
-        OffsetAndMetadata outlived = Mark.signed(OF_RELEASE_6, Mark.Signature.of(topic("kafka", 2), "live"));
+        OffsetAndMetadata mirrored =
+                Mark.signed(OF_RELEASE_6, Mark.Signature.of(topic("another", 2), "live"), Optional.empty());
+        OffsetAndMetadata outlived =
+                Mark.signed(OF_RELEASE_6, Mark.Signature.of(topic("kafka", 2), "live"), Optional.empty());
 
         assertThat(of(new OffsetAndMetadata(100), TOPIC, 0)).isEqualTo(Provenance.TRUSTED);
         assertThat(of(mirrored, TOPIC, 0)).isEqualTo(Provenance.TRUSTED);

@@ -3,11 +3,11 @@ package hushcount.cli.send;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
 import hushcount.client.HushcountClient;
 import hushcount.fixtures.Eventually;
-import hushcount.fixtures.KnownBug;
 import hushcount.fixtures.Loopback;
 import hushcount.rpc.RpcServer;
 import hushcount.wire.HashRange;
@@ -17,11 +17,14 @@ import hushcount.wire.RouteTable;
 import hushcount.wire.Verdict;
 import hushcount.wire.Verdicts;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class UploaderTest {
     /** Twice what the client's memory holds when all of them wait. */
@@ -88,27 +91,51 @@ class UploaderTest {
     }
 
     @Test
-    void manyEarlyEventsInARowAreNotFinalButAStrayOneIs() throws Exception {
-        assertThat(receiptAfterEarlyEvents(1)).isEqualTo(Receipt.FINAL);
-        assertThat(receiptAfterEarlyEvents(100)).isNotEqualTo(Receipt.FINAL);
+    void manyEarlyEventsInARowAreNotFinalButAStrayOneIs(@TempDir Path work) throws Exception {
+        try (Refusals byDefault = new LostRecords(work.resolve("refused"))) {
+            assertThat(receiptAfter(1, Verdict.EARLY, byDefault)).isEqualTo(Receipt.FINAL);
+            assertThat(receiptAfter(100, Verdict.EARLY, byDefault)).isNotEqualTo(Receipt.FINAL);
+        }
     }
 
     @Test
-    @KnownBug(ids = "L3024", shownBy = "the receipt of early events")
-    void norAreAFewThatWouldCountAMinuteLater() throws Exception {
-        assertThat(receiptAfterEarlyEvents(50))
-                .as("the receipt of early events")
-                .isNotEqualTo(Receipt.FINAL);
+    void aConnectorKeepsEveryRecordThatItPassesUncountedButNoCappedOne(@TempDir Path work) throws Exception {
+        for (Verdict refusal : List.of(Verdict.EARLY, Verdict.LATE, Verdict.CAPPED_POINTS)) {
+            Path kept = work.resolve(refusal.name());
+            try (Refusals byDefault = new LostRecords(kept)) {
+                assertThat(receiptAfter(50, refusal, byDefault)).isEqualTo(Receipt.FINAL);
+            }
+            if (refusal == Verdict.CAPPED_POINTS) {
+                assertThat(kept).doesNotExist();
+            } else {
+                assertThat(Files.readAllLines(kept))
+                        .hasSize(50)
+                        .last()
+                        .asString()
+                        .contains("listener-49");
+            }
+        }
     }
 
-    private Receipt receiptAfterEarlyEvents(int events) throws Exception {
+    @Test
+    void andNeitherStartsNorPassesOneIfItCannotKeepThem(@TempDir Path work) throws IOException {
+        Path kept = work.resolve("folder/refused");
+        assertThatThrownBy(() -> new LostRecords(kept)).hasMessageContaining("--refused");
+
+        Files.createDirectory(kept.getParent());
+        Refusals nowhere = new LostRecords(kept);
+        Files.delete(kept.getParent());
+        assertThatThrownBy(() -> receiptAfter(1, Verdict.LATE, nowhere)).hasMessageContaining("cannot write");
+    }
+
+    private Receipt receiptAfter(int events, Verdict refusal, Refusals refusals) throws Exception {
         stuck = false;
-        verdict = Verdict.EARLY;
+        verdict = refusal;
         try (RpcServer node = Loopback.bind(address -> new RpcServer(address, null, _ -> true))) {
             node.register(Ingest.METHOD, request -> completedFuture(answer(request)));
             HttpServer http = serveRoute(node.port());
             try (HushcountClient client = connect(http)) {
-                Uploader uploader = new Uploader(client, new Totals(), new RefusalSamples(""));
+                Uploader uploader = new Uploader(client, new Totals(), refusals);
                 upload(uploader, events, 10);
                 return uploader.flush().join();
             } finally {

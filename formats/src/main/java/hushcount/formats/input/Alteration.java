@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 enum Alteration {
     /** By pandas, once a column of integers has a gap. Spark and Java write the larger ones with an exponent. */
     FRACTION(
-            "-?[0-9]+[.,]0+|-?[1-9]\\.[0-9]+E([7-9]|1[0-9])",
+            "-?[0-9]+[.,]0+|-?[1-9]\\.[0-9]+[eE]([7-9]|1[0-9])",
             "is a number with a fraction, as data frames write a column of ids that has a gap",
             text -> new BigDecimal(text.replace(',', '.')).stripTrailingZeros().toPlainString()),
     /** By Metabase and spreadsheets, in any locale. Four groups between dots are rather an IP address. */

@@ -17,10 +17,30 @@ final class CsvCells {
     private static final byte[] DATABASE_NULL = "\\N".getBytes(UTF_8);
     private static final byte[][] SQL_NULLS = {"NULL".getBytes(UTF_8), "null".getBytes(UTF_8)};
     private static final byte[][] NULL_WORDS = Stream.of(
-                    "NULL", "null", "(null)", "None", "NaN", "nan", "NA", "<NA>", "NaT", "N/A", "#N/A", "undefined")
+                    "NULL",
+                    "null",
+                    "(null)",
+                    "None",
+                    "NaN",
+                    "nan",
+                    "NA",
+                    "<NA>",
+                    "NaT",
+                    "N/A",
+                    "#N/A",
+                    "undefined",
+                    "<nil>",
+                    "[NULL]",
+                    "#REF!",
+                    "#NAME?",
+                    "#VALUE!",
+                    "#DIV/0!",
+                    "#NUM!",
+                    "#NULL!",
+                    "#ERROR!")
             .map(word -> word.getBytes(UTF_8))
             .toArray(byte[][]::new);
-    private static final Pattern ROUNDED = Pattern.compile("[0-9]([.,][0-9]+)?[eE]\\+[0-9]{2}");
+    private static final Pattern ROUNDED = Pattern.compile("[0-9]([.,][0-9]+)?[eE]\\+[0-9]{1,2}");
     /** A backslash before anything else, as in AC\DC, is not what a dump writes. */
     private static final Pattern DUMP_ESCAPE = Pattern.compile("\\\\[\\\\'\"0abfnrtv]");
     /** What makes a spreadsheet put a cell between tabs in quotes. */
@@ -32,7 +52,8 @@ final class CsvCells {
         if (!quoted && is(value, DATABASE_NULL)) {
             return "is \\N, a database's null";
         }
-        if (hasFromEnd(value, 3, '+') && ROUNDED.matcher(value.toString()).matches()) {
+        if ((hasFromEnd(value, 3, '+') || hasFromEnd(value, 2, '+'))
+                && ROUNDED.matcher(value.toString()).matches()) {
             return shown(value) + "looks rounded by a spreadsheet; export the column as text";
         }
         return null;

@@ -21,7 +21,7 @@ final class CsvHeader {
     private final List<String> names;
     private final int[] columnOfSource;
     private final List<String> foldedKeyColumns;
-    /** Unread columns that probably stand for a source; see {@link EventLayout#withOtherNames}. */
+    /** Unread columns that may stand for a source; see {@link EventLayout#withOtherNames}. */
     final int[] otherNamed;
 
     CsvHeader(List<String> names, EventLayout layout, long line, boolean mayLackFields) throws BadInputException {
@@ -61,8 +61,11 @@ final class CsvHeader {
             }
             columnOfSource[source] = columns[0];
         }
+        int overlooked = layout.sourceWithOtherNames();
+        boolean lacksIt = overlooked != EventLayout.UNREAD && columnOfSource[overlooked] == ABSENT;
         otherNamed = IntStream.range(0, names.size())
-                .filter(column -> !isRead(column) && layout.sourceMeantBy(names.get(column)) != EventLayout.UNREAD)
+                .filter(column ->
+                        !isRead(column) && (lacksIt || layout.sourceMeantBy(names.get(column)) != EventLayout.UNREAD))
                 .toArray();
         foldedKeyColumns = IntStream.range(0, columnOfSource.length)
                 .filter(source -> !layout.mayBeEmpty(source))

@@ -361,12 +361,13 @@ final class CsvReader implements EventReader {
     private void refuseValuesUnderOtherNames(CsvHeader columns) {
         for (int column : columns.otherNamed) {
             String name = columns.names().get(column);
-            int source = layout.sourceMeantBy(name);
+            int source = layout.sourceWithOtherNames();
             if (event.value(source).length <= 0 && column < row.cells()) {
                 Value other = new Value();
                 row.copy(column, other);
                 CsvCells.emptyIfNull(other, row.isQuoted(column));
-                if (other.length > 0) {
+                if (other.length > 0
+                        && (columns.columnOf(source) != CsvHeader.ABSENT || layout.isTelling(other.toString()))) {
                     event.refuse(source, layout.adviceIfMeant(source, name));
                 }
             }

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -38,6 +39,7 @@ public final class EventLayout {
     private int flagSource = UNREAD;
     private int sourceWithOtherNames = UNREAD;
     private @Nullable Pattern otherNames;
+    private Predicate<String> tellingValues = _ -> false;
     private boolean hasOneLineRows;
     private Set<CsvHabit> habits = Set.of();
     /** For each of an event's parts, the sources that may hold it, in the order that they are tried. */
@@ -130,9 +132,11 @@ public final class EventLayout {
 
     /**
      * For an optional column that must not be overlooked: input that lacks it, and has a column whose {@link CsvHeader#folded} name
-     * fits the pattern, is refused. It must be called before the layout is used.
+     * fits the pattern, is refused. So is a record that lacks it, and has an unread value which {@code telling} accepts. It must be
+     * called before the layout is used.
      */
-    public EventLayout withOtherNames(String name, Pattern folded) {
+    public EventLayout withOtherNames(String name, Pattern folded, Predicate<String> telling) {
+        tellingValues = telling;
         sourceWithOtherNames = sources.indexOf(name);
         otherNames = folded;
         return this;
@@ -143,6 +147,16 @@ public final class EventLayout {
         return otherNames != null && otherNames.matcher(CsvHeader.folded(name)).matches()
                 ? sourceWithOtherNames
                 : UNREAD;
+    }
+
+    /** The source that {@link #withOtherNames} has named, or {@link #UNREAD}. */
+    int sourceWithOtherNames() {
+        return sourceWithOtherNames;
+    }
+
+    /** Whether an unread value probably belongs to that source. */
+    boolean isTelling(String value) {
+        return tellingValues.test(value);
     }
 
     /** The rest of a sentence about that source. */

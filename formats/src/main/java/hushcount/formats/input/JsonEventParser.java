@@ -191,6 +191,8 @@ public final class JsonEventParser {
                 && layout.takesArray(wanted.source);
         if (wanted.source != EventLayout.UNREAD && !isList) {
             take(wanted.source, token);
+        } else if (token == JsonToken.VALUE_STRING) {
+            looseNames.passOver(parser);
         }
         if (!token.isStructStart()) {
             return;

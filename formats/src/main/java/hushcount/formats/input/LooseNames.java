@@ -4,6 +4,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonParser;
 
 /**
  * Finds the members of a key's or a catalogue's JSON record in any spelling, as a CSV header's names are found. Such records have
@@ -24,6 +25,7 @@ final class LooseNames {
     private final Map<String, Meaning> meanings = new HashMap<>();
     private final BitSet foundExactly = new BitSet();
     private @Nullable String otherName;
+    private @Nullable String pathOfTellingValue;
 
     LooseNames(EventLayout layout, ParsedEvent event) {
         this.layout = layout;
@@ -33,6 +35,7 @@ final class LooseNames {
     void beginRecord() {
         foundExactly.clear();
         otherName = null;
+        pathOfTellingValue = null;
     }
 
     /** What is wanted of a member of the outermost object. */
@@ -50,7 +53,22 @@ final class LooseNames {
         return meaning.spelt.isValue() && !foundExactly.get(meaning.spelt.source) ? meaning.spelt : Wanted.NOTHING;
     }
 
+    /** Takes text that is not read, at any depth. */
+    void passOver(JsonParser text) {
+        if (layout.sourceWithOtherNames() != EventLayout.UNREAD && layout.isTelling(text.getString())) {
+            pathOfTellingValue = text.streamReadContext()
+                    .pathAsPointer()
+                    .toString()
+                    .substring(1)
+                    .replace('/', '.');
+        }
+    }
+
     void endRecord() {
+        int overlooked = layout.sourceWithOtherNames();
+        if (pathOfTellingValue != null && !event.has(overlooked)) {
+            event.refuse(overlooked, layout.adviceIfMeant(overlooked, pathOfTellingValue));
+        }
         if (otherName != null) {
             int source = meaningOf(otherName).meant;
             if (event.value(source).length <= 0 && event.itemsOf(source).isEmpty()) {

@@ -13,6 +13,7 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import hushcount.fixtures.KnownBug;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.time.Instant;
@@ -292,6 +293,14 @@ class MisleadingInputTest {
                 .hasMessageContainingAll("line 3", "no column \"track\"");
     }
 
+    @Test
+    @KnownBug(ids = "A3022", shownBy = "the row that may be cut")
+    void aLastRowThatMayBeCutInsideAnIdIsNamed() throws IOException {
+        assertThat(read("event_id,time,track,user\ne1,@,t,u100\ne2,@,t,u10").getLast())
+                .as("the row that may be cut")
+                .contains("line 3: ");
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '\'', textBlock = """
             1.23457E+17,u,t|"event_id" (1.23457E+17) looks rounded
@@ -302,6 +311,10 @@ class MisleadingInputTest {
             e,u,\\N|a database
             e,NULL,t|a null
             nan,u,t|a null
+            e,#REF!,t|a null
+            "e",<nil>,t|a null
+            e,u,1.5E+7|looks rounded
+            e,u,1.2345678901234568e17|may have lost digits
             """)
     void whatAnExportHasSpoiledIsNamed(String cells, String reason) throws IOException {
         assertThat(read(HEADER + cells + ",@")).singleElement().asString().contains("line 2: ", reason);

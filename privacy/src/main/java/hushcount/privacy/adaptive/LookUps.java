@@ -6,7 +6,9 @@ import hushcount.privacy.Normal;
 import hushcount.privacy.Prices;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.ObjLongConsumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -25,6 +27,9 @@ public final class LookUps {
 
     private static final int AT_ONCE = 8192;
 
+    /** About a second's look-ups. */
+    static final int KEYS_IN_STEP = 64 * AT_ONCE;
+
     /** The day before's release of {@link Activity#MINUTE}. */
     public interface Release {
         /** Gives the published count of each of these keys that is not listed. */
@@ -42,6 +47,19 @@ public final class LookUps {
         this.prices = prices;
         this.release = release;
         stddev = before.stddev(0, Activity.MINUTE);
+    }
+
+    /**
+     * Tells for each of a catalogue's keys in turn whether it is still looked up. Prices show how far the look-ups came, and a played
+     * key takes a little longer than another. So they stop only between steps, in which one listener's keys take next to no time.
+     */
+    public static <T> Predicate<T> inWholeSteps(BooleanSupplier isOverdue) {
+        long[] taken = {0};
+        return _ -> {
+            boolean goesOn = taken[0] == 0 || taken[0] % KEYS_IN_STEP != 0 || !isOverdue.getAsBoolean();
+            taken[0] += goesOn ? 1 : 0;
+            return goesOn;
+        };
     }
 
     Calibration before() {

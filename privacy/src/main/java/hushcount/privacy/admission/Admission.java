@@ -6,6 +6,7 @@ import hushcount.privacy.DelaySample;
 import hushcount.privacy.Delays;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.PreferredKeys;
+import hushcount.privacy.RefusedListeners;
 import hushcount.privacy.Rise;
 import hushcount.privacy.Tallies;
 import hushcount.privacy.TallyRule;
@@ -20,7 +21,8 @@ import java.util.stream.IntStream;
  *
  * <p>The caller fills {@link #capStates} and {@link #keyStates} for an event that is no duplicate, and asks {@link #fit}.
  * If it fits, the caller calls {@link #count}. If not, and it is in the sample of refusals, the caller calls {@link
- * #sampleRefusal} the first time that it sees the id. Only those two change the arrays, so a resend changes nothing. All
+ * #sampleRefusal} the first time that it sees the id. Only those two change the arrays, so a resend changes nothing.
+ * Last, the caller offers what was refused to {@link #dueNotes}. All
  * states are 0 when a day starts. A fingerprint is evenly spread bits of the event's id.
  */
 public final class Admission {
@@ -54,6 +56,10 @@ public final class Admission {
     private final boolean selfSet;
     private final boolean estimates;
     private final boolean measuresDelays;
+    /** A bit for each key index that has {@link RefusedListeners}. */
+    private final int notingKeys;
+
+    private final int[] noteStrides;
     private final CapRule[] rules;
     /** It differs from the main key's rule only in what fits and what is kept. */
     private final CapRule forPreferred;
@@ -72,6 +78,12 @@ public final class Admission {
                 .sum();
         estimates = parameters.estimation().enabled();
         measuresDelays = parameters.versions().measuresDelays();
+        notingKeys = IntStream.range(0, parameters.keys().size())
+                .map(keyIndex -> RefusedListeners.areNotedFor(parameters, keyIndex) ? 1 << keyIndex : 0)
+                .sum();
+        noteStrides = IntStream.range(0, parameters.keys().size())
+                .map(keyIndex -> RefusedListeners.stride(parameters, keyIndex))
+                .toArray();
         rules = IntStream.range(0, parameters.capRules())
                 .mapToObj(keyIndex -> new CapRule(calibration, keyIndex))
                 .toArray(CapRule[]::new);
@@ -219,6 +231,31 @@ public final class Admission {
             if (followsMainKey(index)) {
                 tally(index, tierOfCapped(index, fingerprint), sink);
             }
+        }
+    }
+
+    /**
+     * A bit for each key index on which the event adds to the {@link RefusedListeners}. It changes nothing. After {@link #note} it is 0
+     * for the same event, so a resend adds nothing.
+     *
+     * @param refusedKeys a bit for each key index that has a key for the event, and did not count it
+     */
+    public int dueNotes(int refusedKeys, long fingerprint) {
+        int due = 0;
+        for (int left = refusedKeys & notingKeys; left != 0; left &= left - 1) {
+            int index = Integer.numberOfTrailingZeros(left);
+            if (!CapRule.isNoted(capStates[index]) && Pacing.draws(noteStrides[index], fingerprint, index)) {
+                due |= 1 << index;
+            }
+        }
+        return due;
+    }
+
+    /** Takes the answer of {@link #dueNotes}. The caller adds the rows. */
+    public void note(int due) {
+        for (int left = due; left != 0; left &= left - 1) {
+            int index = Integer.numberOfTrailingZeros(left);
+            capStates[index] = CapRule.afterNote(capStates[index]);
         }
     }
 

@@ -7,6 +7,7 @@ import hushcount.privacy.KeySpec;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.PreferredKeys;
 import hushcount.privacy.Publishing;
+import hushcount.privacy.RefusedListeners;
 import hushcount.privacy.Repeats;
 import hushcount.privacy.Require;
 import hushcount.privacy.Rise;
@@ -39,13 +40,15 @@ public final class CapRule {
     }
 
     // A listener's state, low bits first: thousandths of points spent, events in the latest hour, events in the hour
-    // before it, the latest hour, and events tallied. Two hours are kept because an early event counts in a minute
+    // before it, the latest hour, events tallied, and whether she is among the refused listeners. Two hours are kept
+    // because an early event counts in a minute
     // still to come. Self-set caps have none by the hour, and keep the state of their pacing in those bits.
     private static final long SPENT_MASK = (1L << 30) - 1;
     private static final int LATEST_SHIFT = 30;
     private static final int PREVIOUS_SHIFT = 41;
     private static final int HOUR_SHIFT = 52;
     private static final int TALLIED_SHIFT = 57;
+    private static final long NOTED = Long.MIN_VALUE;
     private static final long HOURS_MASK = ((1L << TALLIED_SHIFT) - 1) & ~SPENT_MASK;
 
     // With spaced repeats a key's state is its count above its latest minute; otherwise it is just the count.
@@ -280,7 +283,16 @@ public final class CapRule {
 
     /** How much of the {@link TallyRule}'s capacity the listener has used up. */
     static int tallied(long listener) {
-        return (int) (listener >>> TALLIED_SHIFT);
+        return (int) ((listener & ~NOTED) >>> TALLIED_SHIFT);
+    }
+
+    /** Whether the listener has added to the {@link RefusedListeners}. */
+    static boolean isNoted(long listener) {
+        return (listener & NOTED) != 0;
+    }
+
+    static long afterNote(long listener) {
+        return listener | NOTED;
     }
 
     static long afterTally(long listener) {

@@ -1,6 +1,7 @@
 package hushcount.privacy.admission;
 
 import hushcount.privacy.KeySpec;
+import hushcount.privacy.RefusedListeners;
 import hushcount.privacy.Tree;
 
 /**
@@ -75,6 +76,11 @@ public final class Pacing {
     /** @param fingerprint a keyed hash of the listener and the event's id */
     static boolean keeps(double chance, long fingerprint, int keyIndex) {
         return lot(fingerprint, keyIndex) < chance * (1 << CHANCE_BITS);
+    }
+
+    /** Whether a refused event is the one in a stride that may note its listener. The lot has nothing to do with thinning. */
+    static boolean draws(int stride, long fingerprint, int keyIndex) {
+        return lot(fingerprint, RefusedListeners.indexOf(keyIndex)) * stride < 1 << CHANCE_BITS;
     }
 
     /** Mixed anew for each key index, so that neither a rollup's thinning nor a tally's sample follows the main key's. */

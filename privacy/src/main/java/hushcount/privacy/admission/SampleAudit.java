@@ -5,6 +5,7 @@ import hushcount.privacy.Calibration;
 import hushcount.privacy.DelaySample;
 import hushcount.privacy.Delays;
 import hushcount.privacy.Parameters;
+import hushcount.privacy.RefusedListeners;
 import hushcount.privacy.Rise;
 import hushcount.privacy.Tallies;
 import hushcount.privacy.TallyRule;
@@ -12,16 +13,18 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * Checks what a listener adds to the {@link Tallies}, the {@link Activity} and the {@link Delays}, for a copy that did not judge
+ * Checks what a listener adds to the {@link Tallies}, the {@link Activity}, the {@link Delays} and the {@link RefusedListeners}, for a copy that did not judge
  * the events. Immutable.
  *
- * <p>The bounds on those keys rest on three figures in a cap state that only rise: the points spent, the tallies' capacity used,
- * and the levels reached. An event's <i>samples</i> are 14 bits that say what follows from the rise that it caused:
+ * <p>The bounds on those keys rest on four figures in a cap state that only rise: the points spent, the tallies' capacity used,
+ * the levels reached, and whether she is noted. An event's <i>samples</i> are 15 bits that say what follows from the rise that it caused:
  *
  * <pre>
- * low bits first: for each key index, whether it used the tallies' capacity (8), whether the delays sample it (1), levels reached (5)
+ * low bits first: for each key index, whether it used the tallies' capacity (8), whether the delays sample it (1), levels reached (5),
+ *          whether it is a note (1)
  * </pre>
  *
+ * A note is an effect of its own, which changes nothing else. Its low 8 bits name the key indexes on which the listener is noted.
  * A copy compares the samples with the event's rows at once, which needs only the new cap states. It compares them with the old
  * cap states later, when it has the listener in memory.
  */
@@ -31,7 +34,9 @@ public final class SampleAudit {
 
     private static final int DELAY = 1 << Parameters.MAX_KEYS;
     private static final int LEVELS_SHIFT = Parameters.MAX_KEYS + 1;
+    private static final int NOTE = 1 << (LEVELS_SHIFT + 5);
 
+    private final Parameters parameters;
     private final CapRule[] rules;
     private final TallyRule[] tallyRules;
     private final TallyRule[][] tallyRulesByPeriod;
@@ -39,7 +44,7 @@ public final class SampleAudit {
     private final boolean measuresDelays;
 
     public SampleAudit(Calibration calibration) {
-        Parameters parameters = calibration.parameters();
+        parameters = calibration.parameters();
         rules = IntStream.range(0, parameters.capRules())
                 .mapToObj(keyIndex -> new CapRule(calibration, keyIndex))
                 .toArray(CapRule[]::new);
@@ -50,8 +55,14 @@ public final class SampleAudit {
         measuresDelays = parameters.versions().measuresDelays();
     }
 
-    /** One key index's part of an event's samples, or {@link #IMPOSSIBLE}. The parts are joined with a bitwise or. */
+    /** One key index's part of an event's samples, or {@link #IMPOSSIBLE}. */
     public int samplesBetween(int keyIndex, long before, long after, boolean counted, int minute, long listenerHash) {
+        if (CapRule.isNoted(before) != CapRule.isNoted(after)) {
+            boolean isNote = !counted
+                    && after == CapRule.afterNote(before)
+                    && RefusedListeners.areNotedFor(parameters, keyIndex);
+            return isNote ? NOTE | 1 << keyIndex : IMPOSSIBLE;
+        }
         long spent = CapRule.spent(after);
         long charge = spent - CapRule.spent(before);
         int tallied = CapRule.tallied(after) - CapRule.tallied(before);
@@ -68,9 +79,19 @@ public final class SampleAudit {
         return levels < 0 ? IMPOSSIBLE : levels << LEVELS_SHIFT | (delay ? DELAY : 0) | tallied;
     }
 
+    /** Two parts together. A note cannot go with other samples, whose bits would pass for further notes. */
+    public static int joined(int samples, int part) {
+        return samples != 0 && part != 0 && ((samples ^ part) & NOTE) != 0 ? IMPOSSIBLE : samples | part;
+    }
+
+    /** A bit for each key index that has a row among the {@link RefusedListeners}. */
+    public static int notes(int samples) {
+        return (samples & NOTE) == 0 ? 0 : samples & (DELAY - 1);
+    }
+
     /** A bit for each key index that has a tally's row because the event used capacity. Pacing alone adds no rows. */
     public int talliesByCapacity(int samples) {
-        return samples & ((1 << tallyRules.length) - 1);
+        return (samples & NOTE) == 0 ? samples & ((1 << tallyRules.length) - 1) : 0;
     }
 
     public static boolean samplesDelay(int samples) {
@@ -80,7 +101,7 @@ public final class SampleAudit {
     /** A bit for each level that the event reached. */
     public int levelsReached(int samples, long mainCapState) {
         int all = (1 << rules[0].activityLevels(mainCapState)) - 1;
-        return all & ~(all >>> (samples >>> LEVELS_SHIFT));
+        return all & ~(all >>> ((samples & ~NOTE) >>> LEVELS_SHIFT));
     }
 
     public boolean hasTallies(int keyIndex) {

@@ -3,6 +3,7 @@ package hushcount.privacy.estimate;
 import hushcount.privacy.Interval;
 import hushcount.privacy.KeptShare;
 import java.util.List;
+import java.util.OptionalDouble;
 
 /**
  * Estimates the raw events of a daily rollup's key. Such a rollup has no tallies, so its count is divided by the share that the day's
@@ -24,20 +25,26 @@ public final class DailyEstimator {
     /** A table holds for days whose events are within this factor of its own day's. That leaves room for a week's rhythm. */
     private static final double MOST_CHANGE_OF_EVENTS = 1.25;
 
+    /** The day's events come from a sample, so a day just like the measured one can seem to have this much more. */
+    private static final double UNCERTAIN_GROWTH = 0.05;
+
     private DailyEstimator() {}
 
     /**
-     * Whether a day is like the one on which a table was measured. Heavier listeners lose more to the caps, and in a smaller audience
+     * How many times the events of a table's own day a day surely has, which is at least 1, or nothing if the two are too unlike. Heavier listeners lose more to the caps, and in a smaller audience
      * a key of the same count is a more popular one, which loses more too. Either shows in the day's events.
      *
      * @param everyone the main key's estimator over all listeners
      */
-    public static boolean fits(KeptShare.Table table, Estimator everyone, int minute) {
+    public static OptionalDouble growth(KeptShare.Table table, Estimator everyone, int minute) {
+        double measured = (double) table.events();
         return everyone.countedEvents(minute).stream()
                 .mapToObj(counted -> everyone.total(minute, Waypoints.NONE, Math.round(counted)))
                 .filter(raw -> !raw.withheld())
-                .mapToDouble(raw -> (double) raw.value() / (double) table.events())
-                .anyMatch(ratio -> ratio <= MOST_CHANGE_OF_EVENTS && ratio >= 1 / MOST_CHANGE_OF_EVENTS);
+                .filter(raw -> (double) raw.value() <= measured * MOST_CHANGE_OF_EVENTS
+                        && (double) raw.value() >= measured / MOST_CHANGE_OF_EVENTS)
+                .mapToDouble(raw -> Math.max(1, (double) raw.value() / measured - UNCERTAIN_GROWTH))
+                .findAny();
     }
 
     /**
@@ -45,8 +52,9 @@ public final class DailyEstimator {
      *
      * @param table by rising count, and not empty
      * @param ratioOfFans as {@link AlbumListening#mostRatio}
+     * @param growth as {@link #growth}. The caps may have refused all events that the day has more, so the upper end allows for that.
      */
-    public static Estimate of(List<KeptShare> table, Interval published, double ratioOfFans) {
+    public static Estimate of(List<KeptShare> table, Interval published, double ratioOfFans, double growth) {
         double count = (double) published.count();
         // A count and its negative get the same share, so the noise of unplayed keys still cancels in a sum.
         double size = Math.max(Math.abs(count), published.stddev());
@@ -57,7 +65,7 @@ public final class DailyEstimator {
         double least = kept.share() - Interval.Z_95 * kept.stddev();
         boolean unbounded = least < LEAST_PART_OF_USUAL * kept.share()
                 || size > MOST_TIMES_LARGEST * (double) table.getLast().count() + NOISE_REACH * published.stddev();
-        double biasUp = unbounded ? 0 : count / Math.min(least, 1 / (1 + ratioOfFans)) - value;
+        double biasUp = unbounded ? 0 : count / Math.min(least / growth, 1 / (1 + ratioOfFans)) - value;
         return new Estimate(
                 Math.round(value),
                 variance,

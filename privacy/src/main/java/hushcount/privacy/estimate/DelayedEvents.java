@@ -3,6 +3,7 @@ package hushcount.privacy.estimate;
 import hushcount.privacy.Delays;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * What the published {@link Delays} of everyone or of one group say of a period. All figures are in sampled events.
@@ -14,7 +15,8 @@ import java.util.List;
  *     noise does not hide the usual delays.
  * @param backlogOut the same for those that moved out
  */
-public record DelayedEvents(Noisy counted, Noisy movedIn, Noisy movedOut, Noisy backlogIn, Noisy backlogOut) {
+public record DelayedEvents(
+        Noisy counted, Noisy movedIn, Noisy movedOut, Noisy backlogIn, Noisy backlogOut, SampleWeights weights) {
     /** Events are many from this share of the period's on. That is three minutes of an hour. */
     private static final double MANY = 0.05;
 
@@ -25,7 +27,7 @@ public record DelayedEvents(Noisy counted, Noisy movedIn, Noisy movedOut, Noisy 
     private static final double SURE = 4;
 
     public DelayedEvents(Noisy counted, Noisy movedIn, Noisy movedOut) {
-        this(counted, movedIn, movedOut, Noisy.ZERO, Noisy.ZERO);
+        this(counted, movedIn, movedOut, Noisy.ZERO, Noisy.ZERO, SampleWeights.EVEN);
     }
 
     /** A published figure, or a sum of such, and the variance of its noise. */
@@ -110,7 +112,8 @@ public record DelayedEvents(Noisy counted, Noisy movedIn, Noisy movedOut, Noisy 
                 movedIn.plus(other.movedIn),
                 movedOut.plus(other.movedOut),
                 backlogIn.plus(other.backlogIn),
-                backlogOut.plus(other.backlogOut));
+                backlogOut.plus(other.backlogOut),
+                weights.plus(other.weights));
     }
 
     /** Whether many events moved into the period or out of it, beyond what noise explains. */
@@ -120,7 +123,13 @@ public record DelayedEvents(Noisy counted, Noisy movedIn, Noisy movedOut, Noisy 
 
     /** Whether many moved out of it, whatever moved in. */
     public boolean haveManyLeft() {
-        return isMany(movedOut) || isMany(movedOut.plus(backlogOut));
+        return isMany(movedOut, weights.ofMovedOut()) || isMany(movedOut.plus(backlogOut), weights.ofMovedOut());
+    }
+
+    /** Of everyone's: whether enough moved that they may be many of one group's. All of a group's that moved are among everyone's. */
+    public boolean mayBeManyOfAGroup() {
+        return Stream.of(movedIn, movedOut, movedIn.plus(backlogIn), movedOut.plus(backlogOut))
+                .anyMatch(moved -> moved.value >= FEWEST && moved.value > moved.reach() / 2);
     }
 
     /**
@@ -136,22 +145,23 @@ public record DelayedEvents(Noisy counted, Noisy movedIn, Noisy movedOut, Noisy 
     }
 
     private DelayedEvents withBacklogs() {
-        return new DelayedEvents(counted, movedIn.plus(backlogIn), movedOut.plus(backlogOut));
+        return new DelayedEvents(
+                counted, movedIn.plus(backlogIn), movedOut.plus(backlogOut), Noisy.ZERO, Noisy.ZERO, weights);
     }
 
     private boolean hasMany() {
-        return isMany(movedIn) || isMany(movedOut);
+        return isMany(movedIn, weights.ofMovedIn()) || isMany(movedOut, weights.ofMovedOut());
     }
 
     private boolean hasSurelyFew() {
-        return isSurelyFew(movedIn) && isSurelyFew(movedOut);
+        return isSurelyFew(movedIn, weights.ofMovedIn()) && isSurelyFew(movedOut, weights.ofMovedOut());
     }
 
-    private boolean isMany(Noisy moved) {
-        return moved.standsClear() && moved.value >= Math.max(FEWEST, MANY * counted.value);
+    private boolean isMany(Noisy moved, double weight) {
+        return moved.standsClear() && moved.value >= FEWEST && weight * moved.value >= MANY * counted.value;
     }
 
-    private boolean isSurelyFew(Noisy moved) {
-        return moved.value + moved.reach() + FEWEST < MANY * (counted.value - counted.reach());
+    private boolean isSurelyFew(Noisy moved, double weight) {
+        return weight * (moved.value + moved.reach() + FEWEST) < MANY * (counted.value - counted.reach());
     }
 }

@@ -17,6 +17,7 @@ import hushcount.privacy.Interval;
  * @param unbounded too few events were counted, or followed, to bound the raw figure from above
  * @param holdsGuess it may be several times off, or is a sum with a part that may
  * @param withholdsGuess whether its estimator shows no value that may be several times off
+ * @param noted what the refused listeners of its keys show
  */
 public record Estimate(
         long value,
@@ -29,7 +30,8 @@ public record Estimate(
         double weight,
         boolean unbounded,
         boolean holdsGuess,
-        boolean withholdsGuess) {
+        boolean withholdsGuess,
+        NotedRefusals noted) {
     /** An estimate that may be this many times the raw figure is a guess. A key of the night does reach the lower end. */
     private static final double MOST_TIMES_TOO_HIGH = 2;
 
@@ -43,6 +45,34 @@ public record Estimate(
         private UpperEnd plus(UpperEnd other) {
             return new UpperEnd(variance + other.variance, bias + other.bias);
         }
+    }
+
+    /** Before its key's notes have been read. */
+    public Estimate(
+            long value,
+            double variance,
+            double biasDown,
+            double biasUp,
+            UpperEnd upperEnd,
+            TimingBias timingBias,
+            double refusedShare,
+            double weight,
+            boolean unbounded,
+            boolean holdsGuess,
+            boolean withholdsGuess) {
+        this(
+                value,
+                variance,
+                biasDown,
+                biasUp,
+                upperEnd,
+                timingBias,
+                refusedShare,
+                weight,
+                unbounded,
+                holdsGuess,
+                withholdsGuess,
+                NotedRefusals.NONE);
     }
 
     /** The sum of no estimates. */
@@ -63,7 +93,8 @@ public record Estimate(
                 both,
                 unbounded || other.unbounded,
                 holdsGuess || other.holdsGuess,
-                withholdsGuess || other.withholdsGuess);
+                withholdsGuess || other.withholdsGuess,
+                noted.plus(other.noted));
     }
 
     /** With room above for so many events of which none was counted. */
@@ -81,12 +112,39 @@ public record Estimate(
                         weight,
                         unbounded,
                         holdsGuess,
-                        withholdsGuess);
+                        withholdsGuess,
+                        noted);
+    }
+
+    /**
+     * With its key's notes.
+     *
+     * @param refuted whether they leave it no upper end, nor any sum that it is in
+     */
+    Estimate with(NotedRefusals notes, boolean refuted) {
+        return new Estimate(
+                value,
+                variance,
+                biasDown,
+                biasUp,
+                upperEnd,
+                timingBias,
+                refusedShare,
+                weight,
+                unbounded || refuted,
+                holdsGuess,
+                withholdsGuess,
+                notes);
     }
 
     /** Whether the value is a guess. A sum is judged as a whole, so a few small keys do not spoil it. */
     public boolean saturated() {
-        return unbounded || (holdsGuess && mayBeFarOff(value, variance, mostDown(), upperEnd));
+        return hasNoBound() || (holdsGuess && mayBeFarOff(value, variance, mostDown(), upperEnd));
+    }
+
+    /** Whether it is {@link #unbounded}, or a sum whose notes together show a crowd. */
+    public boolean hasNoBound() {
+        return unbounded || noted.refute(this);
     }
 
     private double addedBack() {

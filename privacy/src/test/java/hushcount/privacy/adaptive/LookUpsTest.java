@@ -14,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -60,6 +61,20 @@ class LookUpsTest {
                 1);
 
         assertThat(lookedUp).containsExactlyInAnyOrder("near US", "near DE", "hit DE", "local US");
+    }
+
+    @Test
+    void anOverdueRoundStopsOnlyBetweenStepsAndInAllMarkets() {
+        for (int overdueFrom : List.of(0, 1000, LookUps.KEYS_IN_STEP + 1)) {
+            long[] offered = {0};
+            Predicate<Long> goesOn = LookUps.inWholeSteps(() -> offered[0] > overdueFrom);
+            long taken = Stream.of("US", "DE", "SE", "BR")
+                    .flatMap(_ ->
+                            Stream.generate(() -> offered[0]++).limit(400_000).takeWhile(goesOn))
+                    .count();
+
+            assertThat(taken).isEqualTo((overdueFrom / LookUps.KEYS_IN_STEP + 1L) * LookUps.KEYS_IN_STEP);
+        }
     }
 
     @Test

@@ -3,6 +3,7 @@ package hushcount.privacy.estimate;
 import static hushcount.privacy.Tree.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.privacy.Calibration;
 import hushcount.privacy.KeySpec;
 import hushcount.privacy.Lookups;
 import hushcount.privacy.Parameters;
@@ -22,6 +23,13 @@ class AlbumListeningTest {
         KeySpec rollup = new KeySpec(List.of(fields), 0.1, RollupCaps.withDefaults(points, perKey, null, null));
         List<KeySpec> keys = List.of(new KeySpec(List.of("track", "region"), 0.9), rollup);
         return new Parameters(2, 1e-9, Lookups.ANY, Parameters.DEFAULT.caps(), keys, Parameters.DEFAULT.estimation());
+    }
+
+    /** The newest rules spend the budget otherwise, which alone would move every value. */
+    private static Calibration withNoiseOf(RuleVersions older, Parameters parameters) {
+        Calibration noise = Calibration.of(parameters, older);
+        return new Calibration(
+                parameters, noise.levelShares(), noise.z(), noise.anchorZ(), noise.scales(), noise.floors());
     }
 
     private static long misses(List<Reading> readings) {
@@ -49,7 +57,7 @@ class AlbumListeningTest {
     void theFourthEstimatorHasTheSameValuesAndKeepsItsIntervals() {
         Parameters parameters = withRollup(400, 12, "artist");
         List<Reading> fourth = new DayOfAlbums(parameters.withVersions(FOURTH), 1).totals(MINUTES - 1);
-        List<Reading> fifth = new DayOfAlbums(parameters, 1).totals(MINUTES - 1);
+        List<Reading> fifth = new DayOfAlbums(withNoiseOf(FOURTH, parameters), 1).totals(MINUTES - 1);
 
         assertThat(misses(fourth)).isGreaterThan(5);
         assertThat(fifth).zipSatisfy(fourth, (now, before) -> {
@@ -62,7 +70,7 @@ class AlbumListeningTest {
     void onAPricedDayARollupsUpperEndsAllowForTheMainKeysPrices() {
         Parameters priced = withRollup(4000, 50, "artist").priced(1.2);
         List<Reading> sixth = new DayOfAlbums(priced.withVersions(new RuleVersions(3, 6)), 1).totals(MINUTES - 1);
-        List<Reading> now = new DayOfAlbums(priced, 1).totals(MINUTES - 1);
+        List<Reading> now = new DayOfAlbums(withNoiseOf(new RuleVersions(3, 6), priced), 1).totals(MINUTES - 1);
 
         assertThat(now)
                 .zipSatisfy(

@@ -49,8 +49,13 @@ final class DayOfAlbums {
     private record Play(int minute, int artist) {}
 
     DayOfAlbums(Parameters parameters, int seed) {
+        this(Calibration.of(parameters), seed);
+    }
+
+    DayOfAlbums(Calibration calibration, int seed) {
         random = new SplittableRandom(seed);
-        calibration = Calibration.of(parameters);
+        this.calibration = calibration;
+        Parameters parameters = calibration.parameters();
         publisher = Fixtures.publisher(calibration);
         Admission admission = new Admission(calibration);
         int[] tracks = random.ints(RELEASES, 8, 21).toArray();

@@ -3,7 +3,6 @@ package hushcount.privacy.estimate;
 import static hushcount.privacy.Tree.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import hushcount.fixtures.KnownBug;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.Caps;
 import hushcount.privacy.Parameters;
@@ -32,7 +31,6 @@ class DrySpellsTest {
     }
 
     @Test
-    @KnownBug(ids = "A573", shownBy = UPPER_END)
     void soItDoesWhereTheCrowdRanOutJustBeforeTheSpansEnd() {
         assertHoldsAKeyOfTheLastMinutes(crowd(calibration(true), 27));
     }

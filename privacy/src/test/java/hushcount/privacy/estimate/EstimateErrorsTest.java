@@ -4,7 +4,6 @@ import static hushcount.privacy.Tree.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
-import hushcount.fixtures.KnownBug;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.Caps;
 import hushcount.privacy.Interval;
@@ -157,9 +156,8 @@ class EstimateErrorsTest {
         assertCloseOrFlagged(botDay(40, 30_000).looped().at(LAST));
     }
 
-    /** No estimator can pass this and show other keys: what is published must hardly depend on one listener. */
+    /** The sample's one bot stands for 500. */
     @Test
-    @KnownBug(ids = "A14", shownBy = UNFLAGGED)
     void aKeyThatAFewBotsLoopIsFlagged() {
         assertCloseOrFlagged(botDay(1, 5000).looped().at(LAST));
     }

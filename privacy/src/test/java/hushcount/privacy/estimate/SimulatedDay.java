@@ -7,14 +7,18 @@ import hushcount.privacy.Additions;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.DayPlan;
 import hushcount.privacy.Fixtures;
+import hushcount.privacy.RefusedListeners;
 import hushcount.privacy.Tallies;
 import hushcount.privacy.admission.Admission;
 import hushcount.privacy.admission.PlayHistory;
 import hushcount.privacy.estimate.filter.Estimators;
 import hushcount.privacy.noise.Publisher;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
@@ -33,6 +37,8 @@ public final class SimulatedDay {
     private final long[] counted = new long[MINUTES];
     private final long[] allLooped = new long[MINUTES];
     private final long[] countedLooped = new long[MINUTES];
+    private final long[] noted = new long[MINUTES];
+    private final long[] notedLooped = new long[MINUTES];
     private final Additions additions = new Additions();
     private final Calibration calibration;
     private final double scale;
@@ -40,6 +46,10 @@ public final class SimulatedDay {
     private final long[] raw;
     private final long[] counts;
     private Estimator estimator;
+    /** Those of which {@link #estimator} reads the tallies. */
+    private List<SimulatedDay> group = List.of(this);
+
+    private final Map<List<SimulatedDay>, long[]> notesByGroup = new HashMap<>();
 
     /** When listeners play, in minutes of the day. */
     record Hours(int start, int pauseStart, int pauseEnd, int end) {
@@ -143,11 +153,14 @@ public final class SimulatedDay {
                 boolean hit = hitShare > 0 && random.nextDouble() < hitShare;
                 admission.setPlays(0, hit ? hits : NO_PLAYS, minute, 0);
                 (hit ? allLooped : all)[minute]++;
-                if (additions.offer(admission, minute, random.nextLong(), hash) != 0) {
+                long id = random.nextLong();
+                if (additions.offer(admission, minute, id, hash) != 0) {
                     (hit ? countedLooped : counted)[minute]++;
                     if (hit) {
                         hits.add(minute);
                     }
+                } else if (additions.notes(admission, 0, id)) {
+                    (hit ? notedLooped : noted)[minute]++;
                 }
             }
         }
@@ -159,9 +172,12 @@ public final class SimulatedDay {
                 int minute = (int) (play * MINUTES / loops);
                 allLooped[minute]++;
                 admission.setPlays(0, hits, minute, 0);
-                if (additions.offer(admission, minute, random.nextLong(), hash) != 0) {
+                long id = random.nextLong();
+                if (additions.offer(admission, minute, id, hash) != 0) {
                     countedLooped[minute]++;
                     hits.add(minute);
+                } else if (additions.notes(admission, 0, id)) {
+                    notedLooped[minute]++;
                 }
             }
         }
@@ -184,8 +200,9 @@ public final class SimulatedDay {
                 (position, minute) -> activity[levels.get(position)][minute]);
     }
 
-    private Estimator.Published tallies(List<String> group, List<SimulatedDay> audiences) {
-        long[][] tiers = published(Tallies.keys(calibration.parameters(), 0, group), audiences, added -> added.tallies);
+    private Estimator.Published tallies(List<String> values, List<SimulatedDay> audiences) {
+        long[][] tiers =
+                published(Tallies.keys(calibration.parameters(), 0, values), audiences, added -> added.tallies);
         return (tier, minute) -> tiers[tier][minute];
     }
 
@@ -202,6 +219,14 @@ public final class SimulatedDay {
         return values;
     }
 
+    private long notesOfGroup(int minute) {
+        return notesByGroup
+                .computeIfAbsent(
+                        group,
+                        _ -> published(List.of(RefusedListeners.keyOfGroup(0, List.of())), group, added ->
+                                new long[][] {added.noted})[0])[minute];
+    }
+
     static long[] running(long[] byMinute, double scale) {
         long[] totals = byMinute.clone();
         Arrays.parallelPrefix(totals, Long::sum);
@@ -212,7 +237,8 @@ public final class SimulatedDay {
 
     /** From now on, the tallies hold that audience's events too. */
     SimulatedDay joinedBy(SimulatedDay others) {
-        estimator = everyones(List.of(this, others));
+        group = List.of(this, others);
+        estimator = everyones(group);
         return this;
     }
 
@@ -220,6 +246,10 @@ public final class SimulatedDay {
     SimulatedDay asRegionBeside(SimulatedDay rest) {
         estimator = everyones(List.of(this, rest)).ofGroup(tallies(List.of("SE"), List.of(this)));
         return this;
+    }
+
+    Estimator estimator() {
+        return estimator;
     }
 
     public long raw(int minute) {
@@ -240,24 +270,43 @@ public final class SimulatedDay {
     final class Track {
         private final long[] raws;
         private final long[] values;
+        /** Null on a day without refused listeners. */
+        private final long[] notes;
 
-        private Track(long[] raws, long[] exact) {
-            this(2, raws, exact);
-        }
+        private final RefusedCrowd crowd = new RefusedCrowd(calibration, 0);
 
-        private Track(int key, long[] raws, long[] exact) {
+        private Track(int key, long[] raws, long[] exact, long[] exactNotes) {
+            notes = RefusedListeners.areNotedFor(calibration.parameters(), 0)
+                    ? Fixtures.published(publisher, RefusedListeners.keyOf(Fixtures.key(key)), exactNotes)
+                    : null;
             this.raws = raws;
             values = Fixtures.published(publisher, Fixtures.key(key), exact);
         }
 
         Reading at(int minute) {
-            return new Reading(raws[minute], estimator.total(minute, waypoints(minute, values), values[minute]));
+            Estimate total = estimator.total(minute, waypoints(minute, values), values[minute]);
+            return new Reading(
+                    raws[minute], notes == null ? total : crowd.total(total, values[minute], minute, notes()));
+        }
+
+        private RefusedCrowd.Notes notes() {
+            return new RefusedCrowd.Notes(at -> notes[at], at -> crowd.usualRate(estimator, notesOfGroup(at), at));
         }
 
         Reading between(int since, int minute) {
+            Estimate change = estimator.change(since, minute, values[since], waypoints(minute, values), values[minute]);
             return new Reading(
                     raws[minute] - raws[since],
-                    estimator.change(since, minute, values[since], waypoints(minute, values), values[minute]));
+                    notes == null
+                            ? change
+                            : crowd.change(
+                                    change,
+                                    () -> at(minute).estimate(),
+                                    values[since],
+                                    values[minute],
+                                    since,
+                                    minute,
+                                    notes()));
         }
     }
 
@@ -283,7 +332,7 @@ public final class SimulatedDay {
                         .mapToLong(at -> at >= from && at < to ? events[at] : 0)
                         .toArray(),
                 scale * share);
-        return new Track(key, ofKey.apply(all), ofKey.apply(counted));
+        return new Track(key, ofKey.apply(all), ofKey.apply(counted), ofKey.apply(noted));
     }
 
     public Reading playedOnly(int fromHour, int toHour, double share, int minute) {
@@ -293,8 +342,24 @@ public final class SimulatedDay {
     /** Keys that nobody played, each with noise of its own. */
     List<Track> unplayed(int keys) {
         return IntStream.range(0, keys)
-                .mapToObj(key -> new Track(3 + key, new long[MINUTES], new long[MINUTES]))
+                .mapToObj(key -> new Track(3 + key, new long[MINUTES], new long[MINUTES], new long[MINUTES]))
                 .toList();
+    }
+
+    /** The key that this audience's listeners loop, with a share of an ordinary audience's events on top. It is read in that audience's day. */
+    Track loopedAmong(SimulatedDay others, double share) {
+        BiFunction<long[], long[], long[]> both = (own, theirs) -> {
+            long[] sum = running(own, scale);
+            long[] added = running(theirs, others.scale * share);
+            Arrays.setAll(sum, minute -> sum[minute] + added[minute]);
+            return sum;
+        };
+        return others.joinedBy(this)
+        .new Track(
+                2,
+                both.apply(allLooped, others.all),
+                both.apply(countedLooped, others.counted),
+                both.apply(notedLooped, others.noted));
     }
 
     Track looped() {
@@ -303,7 +368,11 @@ public final class SimulatedDay {
 
     /** Where listeners repeat different keys, the one that this share of them repeats. */
     Track loopedBy(double share) {
-        return new Track(running(allLooped, scale * share), running(countedLooped, scale * share));
+        return new Track(
+                2,
+                running(allLooped, scale * share),
+                running(countedLooped, scale * share),
+                running(notedLooped, scale * share));
     }
 
     public Estimate change(int since, int minute) {

@@ -41,6 +41,7 @@ import java.util.Optional;
     @JsonSubTypes.Type(name = "declare-moved", value = AdminRequest.DeclareMoved.class),
     @JsonSubTypes.Type(name = "skip-store-check", value = AdminRequest.SkipStoreCheck.class),
     @JsonSubTypes.Type(name = "take-over-store", value = AdminRequest.TakeOverStore.class),
+    @JsonSubTypes.Type(name = "declare-rehearsal", value = AdminRequest.DeclareRehearsal.class),
     @JsonSubTypes.Type(name = "claim", value = AdminRequest.Claim.class),
     @JsonSubTypes.Type(name = "begin", value = AdminRequest.Begin.class),
     @JsonSubTypes.Type(name = "abandon-day", value = AdminRequest.AbandonDay.class),
@@ -67,7 +68,7 @@ public sealed interface AdminRequest {
             case RetireCertificates(String node, Instant _) -> Optional.of("node " + node);
             case RetireJoinSecrets _ -> Optional.of("join secrets");
             case FinalizeUpgrade _ -> Optional.of("upgrade");
-            case TakeOverStore _ -> Optional.of("store");
+            case TakeOverStore _, DeclareRehearsal _ -> Optional.of("store");
             case AddIncident(Incident incident) -> Optional.of("incident " + incident.spelt());
             case RemoveIncident(Incident incident) -> Optional.of("incident " + incident.spelt());
             case BeginMaintenance _, EndMaintenance _ -> Optional.of("maintenance");
@@ -168,6 +169,9 @@ public sealed interface AdminRequest {
      * @param from as in {@link Status#otherStoreWriter}, so that repeating the order undoes no later takeover
      */
     record TakeOverStore(int from) implements AdminRequest {}
+
+    /** The operator's word that this cluster is only a trial, so that it may publish although the store's folder is another's. */
+    record DeclareRehearsal() implements AdminRequest {}
 
     /** The word of whoever has the authority's key that there is no backup of tokens and settings to restore. */
     record Claim(String proof) implements AdminRequest {}

@@ -42,6 +42,9 @@ public record Status(
     /** How the problem of a store that fails begins. */
     public static final String STORE_IS_BEHIND = "the object store is not up to date: ";
 
+    /** How the problem of a node ends whose disk is down to its reserve. */
+    public static final String DISK_IS_FULL = " has a nearly full disk";
+
     /** The problem of a halted cluster that has a store. */
     public static final String NO_BACKUP_WHILE_HALTED = "nothing is backed up until the halt ends";
 

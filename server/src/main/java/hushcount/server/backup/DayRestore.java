@@ -123,6 +123,13 @@ record DayRestore(ControllerLink controller, Backups archives, StoreRestore stor
             }
             await(controller.restore(new Protocol.Restoration(operator, backup, true)));
         }
+        if (backup.day().number() < view().schedule().firstReadableDay()) {
+            if (!shardsAreIn.test(backup.day())) {
+                throw new Refusal(
+                        SHARDS_FIRST, "That day stays past the retention until all its counter shards are in.");
+            }
+            await(controller.restore(new Protocol.Restoration(operator, backup, true)));
+        }
     }
 
     private boolean shardsAreIn(Day day) {

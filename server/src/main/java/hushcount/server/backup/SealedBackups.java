@@ -126,7 +126,7 @@ public final class SealedBackups implements DayBackups {
                 shardsByDay.put(date, day.counterShards());
                 releasesByDay.put(date, fingerprintOf(closing));
                 Publication cutOff = day.cutOff();
-                if (cutOff != null && !view.topology().roster().level().admitsRelease5()) {
+                if (cutOff != null) {
                     wholeByDay.put(date, fingerprintOf(cutOff));
                 }
                 if (!day.givenUpShards().isEmpty()) {

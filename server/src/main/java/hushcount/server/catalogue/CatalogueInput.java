@@ -42,7 +42,7 @@ public record CatalogueInput(
     /** So many records are read ahead, to see which columns hold lists. */
     private static final int FIRST_RECORDS = 200;
 
-    /** The column of a file of changes that takes a record's item out. */
+    /** The column that takes a record's item out in a file of changes, and leaves the record out of a whole one. */
     public static final String WITHDRAWN = "withdrawn";
 
     /** What else a column of release dates is called, in lower case and without spaces or punctuation. */
@@ -103,7 +103,7 @@ public record CatalogueInput(
                 EventLayout.ofFields(columns, details, renamed)
                         .withArrays()
                         .withFlag(renamed.getOrDefault(WITHDRAWN, WITHDRAWN))
-                        .withOtherNames(Catalogue.RELEASED, OTHER_NAME_OF_RELEASED)
+                        .withOtherNames(Catalogue.RELEASED, OTHER_NAME_OF_RELEASED, dates::looksLikeComing)
                         .withHabits(habits),
                 keepsSpaces);
         List<List<String>> previous = List.of();
@@ -145,6 +145,9 @@ public record CatalogueInput(
                 out.lacks(record.values.getFirst(), record.lacking);
             }
             previous = values;
+        }
+        for (ListCells column : lists) {
+            column.requireNoUnsplitLists();
         }
         out.end();
         return Stream.concat(lists.stream().flatMap(ListCells::notes), records.notes().stream())

@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Where a node finds the cluster's catalogue, and replaces it. */
 public interface CatalogueStore extends LocalFiles {
+    /** Why a change is refused for now, in words by which a command knows that it may wait. */
+    String BEING_PLANNED = "The catalogue stays as it is while tomorrow is being planned with it.";
+
     /** Writes a {@link Catalogue}'s file. */
     interface Draft {
         void writeTo(Path file) throws IOException;

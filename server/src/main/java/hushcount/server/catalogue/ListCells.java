@@ -2,10 +2,12 @@ package hushcount.server.catalogue;
 
 import hushcount.formats.input.BadInputException;
 import hushcount.formats.input.KeyRecords;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -17,8 +19,15 @@ final class ListCells {
     /** Names have commas of their own, as "Tyler, The Creator" does, so a few cells prove nothing. */
     private static final int SUSPICIOUS_ONE_IN = 20;
 
-    private static final Pattern OTHER_SEPARATOR = Pattern.compile(", ?|; ?| ?\\| ?| / | feat\\. | ft\\. ");
-    private static final Pattern OWN_SEPARATOR = Pattern.compile(Pattern.quote(Catalogue.VALUE_SEPARATOR) + "|;$");
+    private static final int MOST_REMEMBERED = 10_000;
+
+    /** Names that were taken from a page may have HTML's entities. */
+    private static final String NO_ENTITY_ENDS = "(?<!&(amp|quot|apos|lt|gt|#\\d{2,5}))";
+
+    private static final Pattern OTHER_SEPARATOR =
+            Pattern.compile(", ?|" + NO_ENTITY_ENDS + "; ?| ?\\| ?| / | feat\\. | ft\\. ");
+    private static final Pattern OWN_SEPARATOR =
+            Pattern.compile(NO_ENTITY_ENDS + "(" + Pattern.quote(Catalogue.VALUE_SEPARATOR) + "|;$)");
     /** Titles and albums have semicolons of their own, as "Symphony No. 1; Tragic Overture" does. */
     private static final List<String> SPLIT_BY_DEFAULT = List.of("artist", "artist_id", "label", Catalogue.RELEASED);
 
@@ -31,6 +40,9 @@ final class ListCells {
     private final @Nullable Pattern suspect;
 
     private final Map<String, Long> cellsBySuspect = new TreeMap<>();
+    /** The first artists, in the order of the file. */
+    private final Set<String> artists = new LinkedHashSet<>();
+
     private final boolean isChosen;
     private final boolean hasChosenSeparator;
     private boolean holdsBareLists;
@@ -143,6 +155,9 @@ final class ListCells {
         List<String> names = separator != null && separator.matcher(cell).find()
                 ? cleaned(separator.splitAsStream(cell))
                 : List.of(KeyRecords.withoutOuterSpaces(cell));
+        if (OTHER_SEPARATOR.equals(suspect) && artists.size() < MOST_REMEMBERED) {
+            artists.addAll(names);
+        }
         if (suspect != null) {
             names.stream()
                     .map(suspect::matcher)
@@ -167,6 +182,20 @@ final class ListCells {
         return filled.isEmpty() ? List.of("") : filled;
     }
 
+    /** Many cells with one separator are lists if a part of one also stands alone. Sums by artist would then be too low. */
+    void requireNoUnsplitLists() throws BadInputException {
+        for (String between : commonSuspect().map(Map.Entry::getKey).stream().toList()) {
+            Pattern parts = Pattern.compile(Pattern.quote(between));
+            for (String name : artists) {
+                if (name.contains(between) && parts.splitAsStream(name).anyMatch(artists::contains)) {
+                    throw new BadInputException(
+                            "many cells of \"%1$s\" look like lists, such as %2$.60s. Give --split '%1$s=%3$s' if they are, and otherwise --split '%1$s=; '"
+                                    .formatted(column, name.replaceAll("\\p{Cntrl}", "?"), between));
+                }
+            }
+        }
+    }
+
     /** Warnings, if many cells that were read as one name look like lists. */
     Stream<String> notes() {
         return Stream.concat(noteOnBrackets().stream(), noteOnSeparators().stream());
@@ -185,11 +214,15 @@ final class ListCells {
                 filledCells));
     }
 
-    private Optional<String> noteOnSeparators() {
+    private Optional<Map.Entry<String, Long>> commonSuspect() {
         return cellsBySuspect.entrySet().stream()
                 .max(Map.Entry.comparingByValue())
                 .filter(most -> most.getKey().equals(Catalogue.VALUE_SEPARATOR)
-                        || most.getValue() * SUSPICIOUS_ONE_IN >= filledCells)
+                        || most.getValue() * SUSPICIOUS_ONE_IN >= filledCells);
+    }
+
+    private Optional<String> noteOnSeparators() {
+        return commonSuspect()
                 .map(most -> String.format(
                         Locale.ROOT,
                         "Cells of %1$s that hold '%2$s', and were each read as one name: %3$,d of %4$,d. If they are lists, sums by %1$s are too low: store it again with --split '%1$s=%2$s'.",

@@ -17,10 +17,12 @@ import java.time.format.ResolverStyle;
 import java.time.temporal.ChronoField;
 import java.time.temporal.TemporalAccessor;
 import java.time.temporal.TemporalQueries;
+import java.util.Arrays;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +32,13 @@ import org.jspecify.annotations.Nullable;
  * do. The embargo relies on that, here and in PostgreSQL.
  */
 final class ReleaseDates {
+    private static final Pattern THREE_NUMBERS =
+            Pattern.compile("\\s*(\\d{1,4})[-./](\\d\\d?)[-./](\\d{1,4})(?![\\d./-])");
+
+    private static final Pattern MONTH_ALONE = Pattern.compile("\\d{4}-(0\\d|1[0-2])");
+    private static final Pattern WORDED = Pattern.compile(
+            "(?i)(?:\\d\\d?[- ])?(?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]{0,6}(?: \\d\\d?,?)?[- ](\\d{4})");
+
     private static final String LAST_DAY = "9999-12-31";
     private static final String LAST_MINUTE = LAST_DAY + "T23:59Z";
     /** Go and .NET write this day for a date that was never set. */
@@ -128,6 +137,31 @@ final class ReleaseDates {
     /** For a date that {@link #read} gave. */
     boolean mayBeToCome(String date) {
         return date.compareTo(today.toString()) > 0;
+    }
+
+    /** Whether text of an unknown form starts with a date that, read in some way, is still to come. */
+    boolean looksLikeComing(String text) {
+        Matcher parts = THREE_NUMBERS.matcher(text);
+        if (!parts.lookingAt()) {
+            Matcher worded = WORDED.matcher(text);
+            return worded.matches()
+                    ? Integer.parseInt(worded.group(1)) >= today.getYear()
+                    : MONTH_ALONE.matcher(text).matches() && mayBeToCome(text);
+        }
+        if (parts.group(1).length() == 4) {
+            return isComing(parts.group(1), parts.group(2), parts.group(3));
+        }
+        // With dots, three short numbers are rather a version.
+        String year = (parts.group(3).length() == 2 && text.contains("/") ? "20" : "") + parts.group(3);
+        return isComing(year, parts.group(1), parts.group(2)) || isComing(year, parts.group(2), parts.group(1));
+    }
+
+    private boolean isComing(String year, String month, String day) {
+        int[] numbers = Stream.of(year, month, day).mapToInt(Integer::parseInt).toArray();
+        return numbers[1] <= 12
+                && numbers[2] <= 31
+                && Arrays.compare(numbers, new int[] {today.getYear(), today.getMonthValue(), today.getDayOfMonth()})
+                        > 0;
     }
 
     /** Nothing if it is no date, or has a zone that cannot be read. */

@@ -14,7 +14,9 @@ import hushcount.server.control.orders.Maintenance;
 import hushcount.server.control.orders.OrderEnvelope;
 import hushcount.server.control.orders.Outages;
 import hushcount.server.control.orders.Protocol.Outcome;
+import hushcount.server.control.orders.ReceiptHalts;
 import hushcount.server.control.orders.Ruling;
+import hushcount.server.control.orders.SourceWatch;
 import hushcount.server.control.orders.StoreOrders;
 import hushcount.server.control.orders.SurvivorCheck;
 import hushcount.server.control.orders.Upgrade;
@@ -37,6 +39,7 @@ import hushcount.server.control.release.Punctuality;
 import hushcount.server.control.release.Retention;
 import hushcount.server.control.reports.Heartbeat;
 import hushcount.server.control.reports.NodeReports;
+import hushcount.server.control.reports.WatermarkInbox;
 import hushcount.server.control.salt.SaltGuard;
 import hushcount.server.control.state.Change;
 import hushcount.server.control.state.ControllerMachine;
@@ -46,6 +49,7 @@ import hushcount.server.control.status.ClockWatch;
 import hushcount.server.control.status.Diagnosis;
 import hushcount.server.control.status.ShrunkGroups;
 import hushcount.server.control.witness.MarkWait;
+import hushcount.server.control.witness.ReceiptWait;
 import hushcount.server.control.witness.StoreCheck;
 import hushcount.server.control.witness.StoreScouts;
 import hushcount.server.control.witness.Succession;
@@ -56,6 +60,7 @@ import hushcount.server.raft.Replica;
 import hushcount.server.view.ClusterClock;
 import hushcount.server.view.Publication;
 import hushcount.server.view.Roster;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
@@ -88,6 +93,7 @@ final class ControllerLeader {
             KnownKeysDrafter drafter,
             LocalFiles files,
             Succession.Witness store,
+            Duration receiptWait,
             MarkWait.Marker marker) {}
 
     private final Environment env;
@@ -105,10 +111,12 @@ final class ControllerLeader {
     private final Succession succession;
     private final StoreCheck storeCheck;
     private final MarkWait markWait;
+    private final ReceiptWait receiptWait;
     private final StoreScouts scouts;
     private final PlanningRounds planning;
     private final Punctuality punctuality;
     private final Outages outages = new Outages();
+    private final SourceWatch sources = new SourceWatch(outages);
     private @Nullable Double lastReleaseLagSeconds;
     private long handOverAtMillis;
     private int handOvers;
@@ -128,6 +136,7 @@ final class ControllerLeader {
         CapPlanner caps = new CapPlanner(env, office.counters(), nodeReports);
         rises = new RisePlanner(env, office.counters(), caps);
         punctuality = new Punctuality(steadyMillis());
+        receiptWait = new ReceiptWait(office.machine().state() == null ? Duration.ZERO : office.receiptWait());
         log = new WitnessedLog(env, office, nodeReports, roster);
         days = new DayPlanner(
                 env,
@@ -168,7 +177,7 @@ final class ControllerLeader {
         log.commit(Fencing.lift(state(), office.leases()).filter(_ -> hasHeardAllThatRun()));
         log.commit(Fencing.reinstate(state(), nodeReports).filter(_ -> hasHeardAllThatRun()));
         OptionalLong now = now();
-        log.commit(outages.mark(state(), nodeReports, now, steadyMillis()));
+        log.commit(outages.mark(state(), nodeReports, now));
         log.commit(expiry.observe(state(), lagMillis(now), steadyMillis()));
         sendMark();
         if (log.commit(Calendar.publish(state(), nodeReports)
@@ -209,6 +218,19 @@ final class ControllerLeader {
         }
     }
 
+    /** Confirms the watermarks unless nothing may be logged now, in which case their producers try again. */
+    void watchSources(WatermarkInbox.Taken watermarks)
+            throws ExecutionException, InterruptedException, TimeoutException {
+        OptionalLong now = now();
+        if (now.isPresent()
+                && !state().progress().halted()
+                && !state().topology().roster().level().admitsRelease6()
+                && hasHeardAllThatRun()) {
+            log.commit(sources.look(state(), watermarks.heard(), now.getAsLong(), steadyMillis()));
+            watermarks.confirm();
+        }
+    }
+
     private void finishUpgrade() throws ExecutionException, InterruptedException, TimeoutException {
         Optional<ControllerState> raised = new Upgrade(state(), nodeReports).finish();
         if (state().topology().roster().level().predatesRelease5()) {
@@ -222,7 +244,9 @@ final class ControllerLeader {
         log.commit(storeCheck
                 .takeForgottenMinute(state().progress())
                 .flatMap(minute -> Calendar.noticeRollback(state(), minute, 0)));
-        Optional<ControllerState> agreeing = Calendar.agree(state(), nodeReports);
+        Optional<ControllerState> agreeing = receiptWait.holdsBack(state(), nodeReports, steadyMillis())
+                ? Optional.empty()
+                : Calendar.agree(state(), nodeReports);
         if (agreeing.isPresent()) {
             log.commit(salts.admit(state(), agreeing.get()));
         } else if (hasHeardAllThatRun()) {
@@ -296,7 +320,7 @@ final class ControllerLeader {
                 diagnosis.problems(),
                 null,
                 null);
-        status = diagnosis.withAbandonedDay(status);
+        status = ReceiptHalts.addTo(diagnosis.withAbandonedDay(status), state());
         return new ShrunkGroups(
                         state().topology(),
                         nodeReports,
@@ -345,7 +369,10 @@ final class ControllerLeader {
         }
         AuditEntry entry =
                 ruling.action() == null ? null : new AuditEntry(Instant.ofEpochMilli(now), operator, ruling.action());
-        log.commitOrder(ruling.next(), entry);
+        log.commitOrder(
+                Calendar.namingNewRun(
+                        state(), ruling.next(), () -> env.secureRandom().nextLong()),
+                entry);
         if (entry != null) {
             LOG.info("Operator {}: {}", entry.operator(), entry.action());
         }

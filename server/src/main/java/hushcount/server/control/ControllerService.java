@@ -17,6 +17,7 @@ import hushcount.server.control.orders.LeaseBook;
 import hushcount.server.control.orders.OrderEnvelope;
 import hushcount.server.control.orders.Protocol;
 import hushcount.server.control.orders.Protocol.Order;
+import hushcount.server.control.orders.ReceiptHalts;
 import hushcount.server.control.orders.StoreOrders;
 import hushcount.server.control.orders.SurvivorCheck;
 import hushcount.server.control.plan.KnownKeysDrafter;
@@ -24,10 +25,12 @@ import hushcount.server.control.reports.CounterRoom;
 import hushcount.server.control.reports.Heartbeat;
 import hushcount.server.control.reports.HeartbeatInbox;
 import hushcount.server.control.reports.NodeReports;
+import hushcount.server.control.reports.WatermarkInbox;
 import hushcount.server.control.salt.SaltKeeper;
 import hushcount.server.control.state.ControllerCopies;
 import hushcount.server.control.state.ControllerMachine;
 import hushcount.server.control.state.ControllerState;
+import hushcount.server.control.witness.ReceiptWait;
 import hushcount.server.control.witness.Succession;
 import hushcount.server.counter.query.CounterReader;
 import hushcount.server.peer.PeerMethod;
@@ -45,6 +48,7 @@ import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -100,6 +104,7 @@ public final class ControllerService implements AutoCloseable {
     private final ViewBoard board = new ViewBoard();
     private final LeaseBook leases;
     private final HeartbeatInbox heartbeats = new HeartbeatInbox();
+    private final WatermarkInbox watermarks = new WatermarkInbox();
     private final BlockingQueue<Question> questions = new ArrayBlockingQueue<>(MOST_WAITING_QUESTIONS);
     private final CopiedFolders copies;
     private final RosterOffers offers;
@@ -158,6 +163,7 @@ public final class ControllerService implements AutoCloseable {
         owners = new OwnersDesk(founding.genesis().clusterId(), founding.authority());
         this.worker = new Worker(env, "controller", Urgency.RELEASE, this::step);
         peers.register(PeerMethod.REPORT, this::hear);
+        peers.register(PeerMethod.WATERMARK, request -> asLeader(_ -> watermarks.add(request)));
         peers.register(PeerMethod.WATCH_VIEW, this::watch);
         peers.registerForNamedMembers(PeerMethod.FRESH_VIEW, this::freshView);
         peers.register(PeerMethod.VOUCH, this::vouch);
@@ -179,6 +185,8 @@ public final class ControllerService implements AutoCloseable {
         peers.register(PeerMethod.RESTORE_DAY, request -> restore(Json.read(request, Protocol.Restoration.class)));
         peers.register(PeerMethod.STORE_CATALOGUE, request -> store(Json.read(request, Protocol.NewCatalogue.class)));
         peers.register(PeerMethod.HALT_AS_COPIED, request -> haltAsCopied(Json.read(request, Long.class)));
+        peers.register(
+                PeerMethod.HALT_FOR_RECEIPT, request -> halt(Json.read(request, Protocol.UnhonouredReceipt.class)));
         peers.register(PeerMethod.AUDIT, request -> audit(Json.read(request, ControllerState.AuditEntry.class)));
         peers.register(PeerMethod.OFFLOAD_DAYS, request -> offload(Json.read(request, Protocol.Offload.class)));
         peers.register(PeerMethod.BACK_UP_CONTROLLER, _ -> backUp());
@@ -333,6 +341,10 @@ public final class ControllerService implements AutoCloseable {
         boolean skips = order.request() instanceof AdminRequest.SkipStoreCheck;
         long before = leader.state().version();
         Protocol.Outcome outcome = leader.carryOut(order.operator(), OrderEnvelope.of(order), admin -> {
+            TimeConfirmation time = new TimeConfirmation(peers, clock);
+            if (order.request() instanceof AdminRequest.SetClock(Instant now) && time.isNeededBy(admin)) {
+                return time.confirm(admin.state(), now);
+            }
             if (skips && leader.waitsForStore().isEmpty()) {
                 throw new Refusal(409, "No release waits for the object store.");
             }
@@ -394,6 +406,10 @@ public final class ControllerService implements AutoCloseable {
 
     private CompletableFuture<byte[]> haltAsCopied(long indexAtStart) {
         return ask(leader -> leader.carryOut("", admin -> CopiedFolders.halt(admin.state(), indexAtStart)));
+    }
+
+    private CompletableFuture<byte[]> halt(Protocol.UnhonouredReceipt receipt) {
+        return ask(leader -> leader.carryOut(receipt.producer(), admin -> ReceiptHalts.decide(admin.state(), receipt)));
     }
 
     private CompletableFuture<byte[]> restore(Protocol.Restoration order) {
@@ -473,6 +489,7 @@ public final class ControllerService implements AutoCloseable {
         leadership = null;
         rowAllowance = RowAllowance.UNKNOWN;
         heartbeats.takeAll();
+        watermarks.takeAll().close();
         for (Question question = questions.poll(); question != null; question = questions.poll()) {
             question.answer().completeExceptionally(notLeading());
         }
@@ -523,6 +540,7 @@ public final class ControllerService implements AutoCloseable {
                             drafter,
                             files,
                             store,
+                            ReceiptWait.USUAL,
                             view -> storeNews.mark(view).whenComplete((_, _) -> worker.wake())),
                     rosters.current(),
                     reports);
@@ -533,6 +551,9 @@ public final class ControllerService implements AutoCloseable {
         List<Heartbeat> heard = heartbeats.takeAll();
         offers.note(heard);
         current.step(heard);
+        try (WatermarkInbox.Taken taken = watermarks.takeAll()) {
+            current.watchSources(taken);
+        }
         ControllerState state = machine.state();
         if (state != null && !heard.isEmpty()) {
             rowAllowance = CounterRoom.allowance(state.topology(), nodeReports);

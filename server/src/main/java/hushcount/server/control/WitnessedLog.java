@@ -58,7 +58,7 @@ final class WitnessedLog {
         confirmLead();
         if (office.machine().state() == null) {
             long now = office.clock()
-                    .agreedMillis(roster.controller().members())
+                    .foundingMillis(roster.controller().members())
                     .orElseThrow(() -> new TimeoutException("waiting for the other nodes' clocks"));
             ask(roster.controller().members(), 0, Adopt.UNUSED);
             await(office.replica()

@@ -78,7 +78,7 @@ public final class CounterService implements AutoCloseable {
             PrometheusRegistry metrics) {
         KeyHasher hasher = new KeyHasher(genesis.countKey());
         this.views = views;
-        journal = new Journal(env, directory.resolve("journal"), leastJournalBytes);
+        journal = new Journal(env, directory.resolve("journal"), disk, leastJournalBytes);
         copies = new Copies(
                 env,
                 directory,

@@ -10,7 +10,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Bounds the requests of one lane and the memory that they hold. One request at a time may go beyond the budget. It
- * never waits, so requests that wait for each other's memory always get on. When one token has filled the lane, others
+ * waits only for the {@link SharedHeap}, so requests that wait for each other's memory get on. When one token has filled the lane, others
  * still get a small share of it each, from a quarter more that is kept for them.
  */
 final class Admission {
@@ -25,6 +25,8 @@ final class Admission {
     private final long budgetBytes;
     private final long mostRequestBytes;
     private final long leastShareBytes;
+    private final SharedHeap heap;
+    private final Object lock;
     private final Map<String, Share> byToken = new HashMap<>();
     private int requests;
     private long usedBytes;
@@ -37,34 +39,47 @@ final class Admission {
     }
 
     Admission(int mostRequests, long budgetBytes, long mostRequestBytes) {
-        this(mostRequests, budgetBytes, mostRequestBytes, 0);
+        this(mostRequests, budgetBytes, mostRequestBytes, 0, new SharedHeap(Long.MAX_VALUE));
     }
 
     /** @param leastShareBytes what a token's share must hold to be of any use */
-    Admission(int mostRequests, long budgetBytes, long mostRequestBytes, long leastShareBytes) {
+    Admission(int mostRequests, long budgetBytes, long mostRequestBytes, long leastShareBytes, SharedHeap heap) {
+        this.heap = heap;
+        lock = heap.lock();
         this.leastShareBytes = leastShareBytes;
         this.mostRequests = mostRequests;
         this.budgetBytes = budgetBytes;
         this.mostRequestBytes = mostRequestBytes;
     }
 
-    synchronized Ticket enter(String token) {
-        Share share = byToken.getOrDefault(token, new Share());
-        if (!fits(requests + 1L, share.requests + 1L, mostRequests, 0)) {
-            throw busy();
+    Ticket enter(String token) {
+        synchronized (lock) {
+            Share share = byToken.getOrDefault(token, new Share());
+            if (!fits(requests + 1L, share.requests + 1L, mostRequests, 0)) {
+                throw busy();
+            }
+            requests++;
+            share.requests++;
+            byToken.put(token, share);
+            return new Ticket(token, share);
         }
-        requests++;
-        share.requests++;
-        byToken.put(token, share);
-        return new Ticket(token, share);
     }
 
     /** A loan that the budget cannot hold is the one that goes beyond it, ahead of any request that is not there yet. */
-    synchronized HeapLender.Loan lend(long bytes) throws InterruptedException {
+    HeapLender.Loan lend(long bytes) throws InterruptedException {
+        synchronized (lock) {
+            Ticket loan = awaitLoan(bytes);
+            // A loan is for the worst case, and can last for minutes. So it leaves room for two small requests.
+            loan.hold(Math.max(0, Math.min(bytes, heap.mostBytes() - 2 * leastShareBytes)));
+            return loan::release;
+        }
+    }
+
+    private Ticket awaitLoan(long bytes) throws InterruptedException {
         Ticket loan = new Ticket("", new Share());
         if (usedBytes + bytes <= budgetBytes) {
             loan.charge(bytes);
-            return loan::release;
+            return loan;
         }
         loan.overdraw();
         long deadline = System.nanoTime() + FOR_OVERDRAFT.toNanos();
@@ -76,13 +91,13 @@ final class Admission {
             loan.release();
             throw e;
         }
-        return loan::release;
+        return loan;
     }
 
     private void awaitChange(long deadlineNanos) throws InterruptedException {
         waiters++;
         try {
-            TimeUnit.NANOSECONDS.timedWait(this, deadlineNanos - System.nanoTime());
+            TimeUnit.NANOSECONDS.timedWait(lock, deadlineNanos - System.nanoTime());
         } finally {
             waiters--;
         }
@@ -115,22 +130,27 @@ final class Admission {
         }
 
         void reserve(long bytes) throws InterruptedException {
-            heldBytes += bytes;
-            if (heldBytes > mostRequestBytes) {
+            if (heldBytes + bytes > mostRequestBytes) {
                 throw new Refusal(
                         413,
                         "The request is too large for this node's memory, and none of it was taken. Send it in parts.");
             }
-            synchronized (Admission.this) {
+            synchronized (lock) {
                 long deadline = System.nanoTime() + patienceNanos;
-                while (!beyondBudget && !take(bytes)) {
+                while (!heap.hasRoomFor(bytes) || !(beyondBudget || take(bytes))) {
                     if (deadline - System.nanoTime() <= 0) {
                         throw busy();
                     }
                     awaitChange(deadline);
                     patienceNanos = deadline - System.nanoTime();
                 }
+                hold(bytes);
             }
+        }
+
+        private void hold(long bytes) {
+            heldBytes += bytes;
+            heap.charge(bytes);
         }
 
         private boolean take(long bytes) {
@@ -149,7 +169,7 @@ final class Admission {
             overdrafts++;
             // Otherwise one request that grew in steps would hold the whole budget too.
             charge(-budgetedBytes);
-            Admission.this.notifyAll();
+            lock.notifyAll();
         }
 
         private void charge(long bytes) {
@@ -160,19 +180,19 @@ final class Admission {
 
         /** Whether another request waits for memory. */
         boolean isInDemand() {
-            synchronized (Admission.this) {
+            synchronized (lock) {
                 return waiters > 0;
             }
         }
 
         void release() {
-            synchronized (Admission.this) {
+            synchronized (lock) {
                 charge(-budgetedBytes);
                 overdrafts -= beyondBudget ? 1 : 0;
-                heldBytes = 0;
+                hold(-heldBytes);
                 patienceNanos = FOR_MEMORY.toNanos();
                 beyondBudget = false;
-                Admission.this.notifyAll();
+                lock.notifyAll();
             }
         }
 
@@ -187,7 +207,7 @@ final class Admission {
         }
 
         private void leave() {
-            synchronized (Admission.this) {
+            synchronized (lock) {
                 requests--;
                 if (--share.requests == 0) {
                     byToken.remove(token);

@@ -1,9 +1,13 @@
 package hushcount.server.http;
 
+import hushcount.env.Environment;
+import hushcount.formats.Json;
 import hushcount.formats.Minutes;
 import hushcount.formats.input.CsvHabit;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.WatchList;
+import hushcount.server.admin.AdminRequest;
+import hushcount.server.admin.ControllerClient;
 import hushcount.server.admin.Refusal;
 import hushcount.server.admin.Ticket;
 import hushcount.server.catalogue.Catalogue;
@@ -17,12 +21,15 @@ import hushcount.server.read.Access;
 import hushcount.server.read.Names;
 import hushcount.server.read.release.Releases;
 import hushcount.server.read.release.Room;
+import hushcount.server.read.release.Waiting;
+import hushcount.server.settings.Settings;
 import hushcount.server.view.Day;
 import hushcount.server.view.StoredCatalogue;
 import hushcount.server.view.View;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -35,11 +42,14 @@ import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
 import java.util.zip.Checksum;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /** Stores, updates, describes, searches and removes the catalogue. */
-record CatalogueEndpoints(Releases releases, Access access, CatalogueStore store, TicketDesk tickets) {
+record CatalogueEndpoints(
+        Releases releases, Access access, CatalogueStore store, TicketDesk tickets, ControllerClient controller) {
     private static final int MOST_BODY_MEBIBYTES = 16 << 10;
     private static final int USUAL_NAMES = 20;
+    private static final Duration FOR_CONTROLLER = Duration.ofSeconds(10);
 
     List<Route> routes() {
         return List.of(
@@ -110,12 +120,15 @@ record CatalogueEndpoints(Releases releases, Access access, CatalogueStore store
                 : Objects.requireNonNullElse(
                         query.option("field"), parameters.fields().getFirst());
         if (!parameters.fields().contains(field)) {
+            // The first day of a new key needs its catalogue before it has a plan.
+            parameters = orderedParameters(exchange);
+        }
+        if (!parameters.fields().contains(field)) {
             throw new Refusal(400, "A catalogue describes one of the key's fields: " + parameters.fields() + ".");
         }
-        List<String> details = Stream.concat(
-                        Catalogue.DETAILS.stream(),
-                        Stream.of(CatalogueInput.WITHDRAWN).filter(_ -> isUpdate))
-                .filter(detail -> !parameters.keys().getFirst().fields().contains(detail))
+        List<String> mainKey = parameters.keys().getFirst().fields();
+        List<String> details = Stream.concat(Catalogue.DETAILS.stream(), Stream.of(CatalogueInput.WITHDRAWN))
+                .filter(detail -> !mainKey.contains(detail))
                 .toList();
         Map<String, String> separators = new LinkedHashMap<>();
         for (String detail : Catalogue.DETAILS) {
@@ -166,6 +179,17 @@ record CatalogueEndpoints(Releases releases, Access access, CatalogueStore store
         Checksum checksum = new CRC32C();
         checksum.update(exchange.request().getHttpURI().getPathQuery().getBytes(StandardCharsets.UTF_8));
         return checksum;
+    }
+
+    private Parameters orderedParameters(Exchange exchange) {
+        JsonNode configuration = Waiting.await(
+                Environment.SYSTEM,
+                controller.admin(exchange.token().name(), new AdminRequest.ShowConfig(), null),
+                FOR_CONTROLLER,
+                "The controller did not answer. Try again.");
+        return Json.MAPPER
+                .treeToValue(configuration.required("settings"), Settings.class)
+                .privacy();
     }
 
     /** Empty if no node has its file any more, or if it describes another field. */

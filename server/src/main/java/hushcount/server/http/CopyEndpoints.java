@@ -118,13 +118,13 @@ record CopyEndpoints(Releases releases, Access access, String clusterId) {
         query.requireNoMore();
         Schedule schedule = releases.freshView().schedule();
         Editions seen = access.editions(exchange.token());
-        List<List<String>> keys = key != null
-                ? List.of(List.of(key.split(",", -1)))
-                : schedule.days().stream()
-                        .flatMap(day -> new DayKeys(day).specs().stream())
-                        .map(KeySpec::fields)
-                        .distinct()
-                        .toList();
+        // Under a key that no day has, a rival's incident would pass for one that can mark the reader's rows.
+        List<List<String>> keys = schedule.days().stream()
+                .flatMap(day -> new DayKeys(day).specs().stream())
+                .map(KeySpec::fields)
+                .filter(fields -> key == null || Set.copyOf(fields).equals(Set.copyOf(List.of(key.split(",", -1)))))
+                .distinct()
+                .toList();
         boolean hasScope = !exchange.token().grant().where().isEmpty();
         exchange.reply()
                 .json(Map.of(
@@ -141,7 +141,15 @@ record CopyEndpoints(Releases releases, Access access, String clusterId) {
         Map<String, Object> described = new LinkedHashMap<>();
         described.put("first_minute", Minutes.format(incident.firstMinute()));
         described.put("last_minute", Minutes.format(incident.lastMinute()));
-        described.put("where", seen.shownAmong(incident.where()));
+        Map<String, String> shown = seen.shownAmong(incident.where());
+        described.put("where", shown);
+        String item = seen.present().field();
+        if (seen.present().rows() > 0
+                && incident.where().containsKey(item)
+                && !shown.containsKey(item)
+                && seen.present().rowsOf(incident.where().get(item)).isEmpty()) {
+            described.put("unrecorded", item);
+        }
         return described;
     }
 

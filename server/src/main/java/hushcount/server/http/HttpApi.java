@@ -106,7 +106,7 @@ public final class HttpApi implements AutoCloseable {
                                         health,
                                         registry)
                                 .routes(),
-                        new CatalogueEndpoints(releases, access, catalogue, tickets).routes(),
+                        new CatalogueEndpoints(releases, access, catalogue, tickets, controller).routes(),
                         tickets.routes(),
                         tokens.routes(),
                         new BackupEndpoints(backups).routes(),

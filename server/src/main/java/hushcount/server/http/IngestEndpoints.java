@@ -15,11 +15,13 @@ import hushcount.wire.RouteTable;
 import hushcount.wire.Verdicts;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Base64;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.MimeTypes;
 import tools.jackson.core.JacksonException;
@@ -27,6 +29,7 @@ import tools.jackson.core.JacksonException;
 /** The producers' requests. A body is read to its end before any event is sent on, so a refused one counts nothing. */
 final class IngestEndpoints {
     private static final String WRITE_OFFS_HEADER = "Hushcount-Write-Offs";
+    private static final String RECEIPT_HEADER = "Hushcount-Receipt";
     private static final int MOST_MEBIBYTES = 16;
     private static final int MOST_EVENTS = 100_000;
     /** The worst case is one huge string, which is held as bytes and as characters. */
@@ -142,9 +145,29 @@ final class IngestEndpoints {
         }
         // From here on events may count, so no refusal may take their verdicts' place.
         exchange.reply().guardWith(() -> {});
+        CompletableFuture<Boolean> settled = checkReceipt(exchange);
         Verdicts verdicts = ingest.judge(exchange.token().name(), events, patienceLeft(body), exchange::keepUntil);
+        // No verdict waits for the check. A producer that gets no new receipt shows its old one again.
+        byte[] receipt = settled.getNow(false) ? ingest.receipts().issue() : new byte[0];
+        if (receipt.length > 0) {
+            exchange.reply().header(RECEIPT_HEADER, Base64.getEncoder().encodeToString(receipt));
+        }
         exchange.reply().header(WRITE_OFFS_HEADER, ingest.writeOffs());
         Results.write(verdicts, statusIfRefused, exchange.reply());
+    }
+
+    /** Any text that is no receipt asks for a first one. */
+    private CompletableFuture<Boolean> checkReceipt(Exchange exchange) {
+        String shown = exchange.request().getHeaders().get(RECEIPT_HEADER);
+        if (shown == null) {
+            return CompletableFuture.completedFuture(false);
+        }
+        try {
+            return ingest.receipts()
+                    .isSettled(exchange.token().name(), Base64.getDecoder().decode(shown));
+        } catch (IllegalArgumentException notBase64) {
+            return CompletableFuture.completedFuture(true);
+        }
     }
 
     private static Duration patienceLeft(LimitedBody body) {

@@ -1,5 +1,7 @@
 package hushcount.server.http;
 
+import hushcount.server.identity.Role;
+import hushcount.server.store.HeapShares;
 import hushcount.server.view.HeapLender;
 import java.util.EnumMap;
 import java.util.Map;
@@ -10,8 +12,14 @@ public final class Lanes implements HeapLender {
     private final Map<RequestClass, Admission> admissions = new EnumMap<>(RequestClass.class);
 
     public Lanes() {
+        this(new HeapShares(Runtime.getRuntime().maxMemory()));
+    }
+
+    Lanes(HeapShares heap) {
+        var ofAll = new SharedHeap(heap.allHttpRequests());
+        SharedHeap ofAnalysts = ofAll.part(heap.largestHttpRequest());
         for (RequestClass lane : RequestClass.values()) {
-            admissions.put(lane, lane.newAdmission());
+            admissions.put(lane, lane.newAdmission(heap, lane.role() == Role.ANALYST ? ofAnalysts : ofAll));
         }
     }
 

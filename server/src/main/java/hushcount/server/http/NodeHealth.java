@@ -11,6 +11,9 @@ public interface NodeHealth {
     /** Whether its replicas have caught up after its start. */
     boolean isReady();
 
+    /** Whether one of its ledger replicas has failed, and could not start again. */
+    boolean hasStoppedLedger();
+
     /** Why a scheduler should count it as down. It asks its peers, for a second at most. */
     CompletableFuture<Set<Impairment>> impairmentsToDeclare();
 

@@ -115,7 +115,7 @@ final class OperatorEndpoints {
                 Route.get("/readyz", null, this::ready));
     }
 
-    /** A node that is short of memory or disk still serves reads and passes events on, so it stays ready unless the caller asks for a sound one. */
+    /** A node that is short of memory or disk still serves reads and passes events on, so it stays ready unless the caller asks for a sound one. With a stopped ledger it must not pass for restarted, whoever asks. */
     private void ready(Exchange exchange) {
         releases.view();
         if (!health.isReady()) {
@@ -123,7 +123,7 @@ final class OperatorEndpoints {
                     503,
                     "This node is still catching up after its start, or has not reached the controller for a minute.");
         }
-        if (new Query(exchange, Set.of()).flag("sound")) {
+        if (new Query(exchange, Set.of()).flag("sound") || health.hasStoppedLedger()) {
             requireSound();
         }
         exchange.reply().json(new Ready("ready", health.warnings()));
@@ -217,7 +217,8 @@ final class OperatorEndpoints {
                 || request instanceof AdminRequest.RevokeToken) {
             releases.freshView();
         }
-        if (request instanceof AdminRequest.SetClock(Instant now)) {
+        if (request instanceof AdminRequest.SetClock(Instant now)
+                && releases.view().progress().testClockMillis() != 0) {
             Waiting.await(
                     Environment.SYSTEM,
                     awaitTime.apply(now.toEpochMilli()),

@@ -50,14 +50,10 @@ public final class OtherNodes {
                 .orElse(Map.of());
     }
 
-    /** The run that goes with the Java client's route, as {@link Greeting} has it. Nodes of 5.0.0 would take it for a bad token. */
+    /** The run that goes with the Java client's route, as {@link Greeting} has it. */
     static Optional<String> runOfRoute(View view, @Nullable String dialled) {
         Roster roster = view.topology().roster();
-        return dialled == null
-                        || isANode(roster.nodes(), dialled)
-                        || roster.level().admitsRelease5()
-                ? Optional.empty()
-                : Optional.of(runOf(view));
+        return dialled == null || isANode(roster.nodes(), dialled) ? Optional.empty() : Optional.of(runOf(view));
     }
 
     /** A halted cluster may yet become a rehearsal, so it names a run that no cluster has. */

@@ -310,6 +310,7 @@ final class ReadEndpoints {
 
     /** For a read that goes through the listed rows, page by page. */
     static void makeRoomForPages(Exchange exchange) throws InterruptedException {
+        exchange.reply().beginDownload(exchange.token().name());
         exchange.reserve(Listings.PAGES_HEAP_BYTES);
         exchange.reply().takeTurn();
     }

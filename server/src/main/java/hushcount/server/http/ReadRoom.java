@@ -47,6 +47,11 @@ final class ReadRoom implements Room {
     }
 
     @Override
+    public void takeLookUpTurn() {
+        await(exchange.reply()::takeLookUpTurn);
+    }
+
+    @Override
     public void takeShortTurn() {
         await(exchange.reply()::takeShortTurn);
     }

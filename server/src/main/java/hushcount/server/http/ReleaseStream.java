@@ -111,6 +111,7 @@ final class ReleaseStream {
                 if (refusal.status() != HttpStatus.TOO_MANY_REQUESTS_429) {
                     throw refusal;
                 }
+                exchange.reply().endTurn();
                 exchange.release();
                 exchange.reply().write('\n');
                 exchange.reply().push();

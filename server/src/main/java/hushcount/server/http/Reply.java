@@ -1,6 +1,5 @@
 package hushcount.server.http;
 
-import hushcount.env.Urgency;
 import hushcount.formats.Json;
 import hushcount.server.admin.Refusal;
 import hushcount.wire.ByteWriter;
@@ -8,6 +7,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -21,6 +21,7 @@ import org.eclipse.jetty.io.Content;
 import org.eclipse.jetty.io.QuietException;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
+import org.eclipse.jetty.util.BufferUtil;
 import org.eclipse.jetty.util.Callback;
 import org.eclipse.jetty.util.IO;
 import org.eclipse.jetty.util.thread.Invocable;
@@ -39,6 +40,9 @@ final class Reply extends OutputStream {
     /** An answer has a slow reader once it has waited so long for the connection, in all. */
     private static final Duration SLOW_READER = Duration.ofMillis(250);
 
+    /** A caller may close its side once it has sent the request. Only after so long is that taken to mean that it has gone. */
+    static final Duration HALF_CLOSED_FOR = Duration.ofSeconds(2);
+
     private static final String UNTYPED = "about:blank";
 
     /** RFC 9457. */
@@ -46,22 +50,23 @@ final class Reply extends OutputStream {
 
     private final Request request;
     private final Response response;
-    private final Turns bulkTurns;
-    private final Turns shortTurns;
+    private final ReadQueues queues;
     private final ByteWriter held = new ByteWriter(512);
     private Turns.@Nullable Turn turn;
-    private boolean isTurnShort;
+    /** The queue that the turn is from. */
+    private @Nullable Turns turns;
+
+    private @Nullable Runnable leaveDownloads;
     private Runnable accessCheck = () -> {};
     private Runnable whileReaderIsSlow = () -> {};
     private long waitedNanos;
     private boolean broken;
     private boolean needsChunksIfLarge;
 
-    Reply(Request request, Response response, boolean testCluster, Turns bulkTurns, Turns shortTurns) {
+    Reply(Request request, Response response, boolean testCluster, ReadQueues queues) {
         this.request = request;
         this.response = response;
-        this.bulkTurns = bulkTurns;
-        this.shortTurns = shortTurns;
+        this.queues = queues;
         header("Cache-Control", "no-store");
         header("X-Content-Type-Options", "nosniff");
         if (testCluster) {
@@ -150,35 +155,88 @@ final class Reply extends OutputStream {
         needsChunksIfLarge = true;
     }
 
-    /** Waits for a turn at bulk work. It is given up whenever the reader's connection is waited for, and here once its time is over. */
-    void takeTurn() throws InterruptedException {
-        Urgency.BULK.adopt();
-        if (isTurnShort) {
-            endTurn();
-        }
-        if (turn == null) {
-            turn = bulkTurns.take();
-        } else if (turn.isOver()) {
-            Turns.Turn over = turn;
-            endTurn();
-            turn = over.again();
-        }
+    /** Waits for a place among the token's {@link Downloads}. It is given up with the turn, or once the reader proves slow. */
+    void beginDownload(String token) throws InterruptedException {
+        endTurn();
+        leaveDownloads = queues.downloads().enter(token);
+        requireReader();
     }
 
-    /** The same for a millisecond or two of work, which does not wait for bulk work. */
+    /** Waits for a turn at bulk work. It is given up whenever the reader's connection is waited for, and here once its time is over. */
+    void takeTurn() throws InterruptedException {
+        takeTurn(queues.bulk());
+    }
+
+    /** The same for a look-up, which does not wait for bulk work unless it is part of such work. */
+    void takeLookUpTurn() throws InterruptedException {
+        takeTurn(turn != null && queues.bulk().equals(turns) ? queues.bulk() : queues.lookUps());
+    }
+
+    /** The same for a millisecond or two of work. */
     void takeShortTurn() throws InterruptedException {
         if (turn == null) {
-            turn = shortTurns.take();
-            isTurnShort = true;
+            turn = queues.brief().take();
+            turns = queues.brief();
         }
     }
 
     void endTurn() {
-        if (turn != null) {
-            turn.end();
+        pauseTurn();
+        leaveDownloads();
+    }
+
+    private void takeTurn(Turns wanted) throws InterruptedException {
+        wanted.urgency().adopt();
+        if (turn == null || !wanted.equals(turns)) {
+            pauseTurn();
+            turn = wanted.take();
+            turns = wanted;
+        } else if (turn.isOver()) {
+            turn = Objects.requireNonNull(pauseTurn()).again();
+        } else {
+            return;
         }
+        requireReader();
+    }
+
+    /** Returns the turn that has ended. */
+    private Turns.@Nullable Turn pauseTurn() {
+        Turns.Turn given = turn;
         turn = null;
-        isTurnShort = false;
+        if (given != null) {
+            given.end();
+        }
+        return given;
+    }
+
+    private void leaveDownloads() {
+        if (leaveDownloads != null) {
+            leaveDownloads.run();
+            leaveDownloads = null;
+        }
+    }
+
+    /**
+     * Ends the work for a reader who has hung up. Jetty does not read a connection while it handles a request, so only a write would
+     * show that. A byte that this reads belongs to a pipelined request, which the caller sends again once the connection is closed.
+     */
+    private void requireReader() {
+        boolean hasWaited = System.nanoTime() - request.getBeginNanoTime() > HALF_CLOSED_FOR.toNanos();
+        if (!hasWaited || response.isCommitted() || isBodyUntouched()) {
+            return;
+        }
+        int read;
+        try {
+            read = request.getConnectionMetaData().getConnection().getEndPoint().fill(BufferUtil.allocate(1));
+        } catch (IOException reset) {
+            read = -1;
+        }
+        if (read != 0) {
+            response.getHeaders().put(HttpHeader.CONNECTION, HttpHeaderValue.CLOSE);
+        }
+        if (read < 0) {
+            throw new Refusal(408, "The caller closed its side of the connection before the answer had begun.");
+        }
     }
 
     @Override
@@ -215,11 +273,7 @@ final class Reply extends OutputStream {
             Content.Sink.write(response, false, ByteBuffer.allocate(0));
             throw new IOException("a HEAD request needs no more of the answer");
         }
-        Turns.Turn given = turn;
-        turn = null;
-        if (given != null) {
-            given.end();
-        }
+        Turns.Turn given = pauseTurn();
         try {
             sendChunk();
             turn = given == null ? null : given.again();
@@ -233,12 +287,17 @@ final class Reply extends OutputStream {
         Callback.Completable sent = new Callback.Completable(Invocable.InvocationType.NON_BLOCKING);
         response.write(false, ByteBuffer.wrap(held.array(), 0, held.size()), sent);
         while (!await(sent)) {
-            whileReaderIsSlow.run();
+            yieldToFasterReaders();
         }
         held.clear();
         if (waitedNanos > SLOW_READER.toNanos()) {
-            whileReaderIsSlow.run();
+            yieldToFasterReaders();
         }
+    }
+
+    private void yieldToFasterReaders() {
+        leaveDownloads();
+        whileReaderIsSlow.run();
     }
 
     private boolean await(Future<?> sent) throws IOException, InterruptedException {

@@ -32,13 +32,9 @@ enum RequestClass {
         return caller == role || (caller == Role.OPERATOR && role != Role.INGEST);
     }
 
-    Admission newAdmission() {
-        return newAdmission(Runtime.getRuntime().maxMemory());
-    }
-
-    Admission newAdmission(long heapBytes) {
+    Admission newAdmission(HeapShares heap, SharedHeap shared) {
         long leastShareBytes = role == Role.ANALYST ? ReadEndpoints.SMALL_DOWNLOAD_HEAP_BYTES : 0;
-        HeapShares heap = new HeapShares(heapBytes);
-        return new Admission(mostRequests, budget.applyAsLong(heap), heap.largestHttpRequest(), leastShareBytes);
+        return new Admission(
+                mostRequests, budget.applyAsLong(heap), heap.largestHttpRequest(), leastShareBytes, shared);
     }
 }

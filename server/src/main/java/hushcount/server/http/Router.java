@@ -1,6 +1,5 @@
 package hushcount.server.http;
 
-import hushcount.env.Environment;
 import hushcount.env.Urgency;
 import hushcount.formats.input.BadInputException;
 import hushcount.server.admin.Refusal;
@@ -58,8 +57,7 @@ final class Router extends Handler.Abstract {
     private final TokenLimits limits;
     private final boolean testCluster;
     private final Lanes lanes;
-    private final Turns bulkTurns;
-    private final Turns shortTurns;
+    private final ReadQueues queues;
     private final ReadLog readLog = new ReadLog();
     private final ReadPace readPace;
     private final Histogram seconds;
@@ -81,8 +79,8 @@ final class Router extends Handler.Abstract {
         this.limits = limits;
         this.testCluster = testCluster;
         this.lanes = lanes;
-        bulkTurns = newTurns(verdictsWait);
-        shortTurns = newTurns(verdictsWait);
+        queues = ReadQueues.forCores(
+                Runtime.getRuntime().availableProcessors(), THREADS::getCurrentThreadCpuTime, verdictsWait);
         readPace = new ReadPace(Runtime.getRuntime().availableProcessors(), System.nanoTime(), verdictsWait);
         seconds = Histogram.builder()
                 .name("hushcount_http_request_seconds")
@@ -93,21 +91,12 @@ final class Router extends Handler.Abstract {
                 .register(registry);
     }
 
-    private static Turns newTurns(BooleanSupplier verdictsWait) {
-        return new Turns(
-                Runtime.getRuntime().availableProcessors(),
-                Environment.SYSTEM,
-                THREADS::getCurrentThreadCpuTime,
-                Thread::sleep,
-                verdictsWait);
-    }
-
     @Override
     public boolean handle(Request request, Response response, Callback callback) {
         long startNanos = System.nanoTime();
         // A connection is not idle while its request waits for the cluster. Stalled reads and writes still time out.
         request.addIdleTimeoutListener(_ -> false);
-        Reply reply = new Reply(request, response, testCluster, bulkTurns, shortTurns);
+        Reply reply = new Reply(request, response, testCluster, queues);
         String name = "other";
         try (reply) {
             String path = Objects.requireNonNullElse(request.getHttpURI().getDecodedPath(), "");
@@ -218,7 +207,7 @@ final class Router extends Handler.Abstract {
     boolean handleJettyError(Request request, Response response, Callback callback) {
         int status = response.getStatus();
         Object message = HttpStatus.isClientError(status) ? request.getAttribute(ErrorHandler.ERROR_MESSAGE) : null;
-        Reply reply = new Reply(request, response, testCluster, bulkTurns, shortTurns);
+        Reply reply = new Reply(request, response, testCluster, queues);
         reply.problem(status, Objects.toString(message, HttpStatus.getMessage(status)));
         reply.send(callback);
         return true;

@@ -1,6 +1,7 @@
 package hushcount.server.http;
 
 import hushcount.env.Clock;
+import hushcount.env.Urgency;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -12,7 +13,7 @@ import java.util.function.LongSupplier;
  * the next in line first rests until the work is within its {@link ProcessorShare}. None of this needs threads' priorities, which a node may not be allowed to set.
  */
 final class Turns {
-    private static final Duration FOR_TURN = Duration.ofSeconds(20);
+    static final Duration FOR_TURN = Duration.ofSeconds(20);
 
     private static final Duration LONGEST = Duration.ofSeconds(2);
 
@@ -28,7 +29,7 @@ final class Turns {
     private final Sleeper sleeper;
     private final Semaphore free;
     private final ProcessorShare share;
-    private final boolean hasOneCore;
+    private final int cores;
     private final BooleanSupplier verdictsWait;
 
     /** It belongs to the thread that took it. */
@@ -56,13 +57,39 @@ final class Turns {
 
     /** @param threadNanos the processor time of the thread that asks */
     Turns(int cores, Clock clock, LongSupplier threadNanos, Sleeper sleeper, BooleanSupplier verdictsWait) {
+        this(
+                cores,
+                clock,
+                threadNanos,
+                sleeper,
+                verdictsWait,
+                new ProcessorShare(cores, BURST, clock.nanoTime(), verdictsWait));
+    }
+
+    private Turns(
+            int cores,
+            Clock clock,
+            LongSupplier threadNanos,
+            Sleeper sleeper,
+            BooleanSupplier verdictsWait,
+            ProcessorShare share) {
         this.verdictsWait = verdictsWait;
         this.clock = clock;
         this.threadNanos = threadNanos;
         this.sleeper = sleeper;
-        hasOneCore = cores == 1;
+        this.cores = cores;
         free = new Semaphore(Math.max(1, cores / 2), true);
-        share = new ProcessorShare(cores, BURST, clock.nanoTime(), verdictsWait);
+        this.share = share;
+    }
+
+    /** Turns that do not wait for these, and are charged to the same share. */
+    Turns withAnotherQueue() {
+        return new Turns(cores, clock, threadNanos, sleeper, verdictsWait, share);
+    }
+
+    /** For long work. Verdicts wait on a saturated core, where a thread of lower rank would get only a fraction of its eighth. */
+    Urgency urgency() {
+        return verdictsWait.getAsBoolean() ? Urgency.VERDICT : Urgency.BULK;
     }
 
     Turn take() throws InterruptedException {
@@ -75,7 +102,7 @@ final class Turns {
     private Turn begin() throws InterruptedException {
         try {
             Duration rest = share.reserve(0, clock.nanoTime());
-            if ((hasOneCore || verdictsWait.getAsBoolean()) && rest.isPositive()) {
+            if ((cores == 1 || verdictsWait.getAsBoolean()) && rest.isPositive()) {
                 sleeper.sleep(rest);
             }
         } catch (InterruptedException e) {

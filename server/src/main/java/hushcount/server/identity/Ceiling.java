@@ -36,6 +36,10 @@ public record Ceiling(
             }
         }
 
+        public Allowance allowanceAt(double dailyDelta) {
+            return new Allowance(epsilon, days, dailyDelta);
+        }
+
         @Override
         public String toString() {
             return "epsilon " + epsilon + " in any " + days + " days";
@@ -59,9 +63,7 @@ public record Ceiling(
 
     /** Empty if there is no window. */
     public Optional<Allowance> allowance() {
-        return window == null || delta == null
-                ? Optional.empty()
-                : Optional.of(new Allowance(window.epsilon(), window.days(), delta));
+        return window == null || delta == null ? Optional.empty() : Optional.of(window.allowanceAt(delta));
     }
 
     /** Whether one day may have that budget. Every release has checked this much, so stored settings can be held to it. */
@@ -101,7 +103,7 @@ public record Ceiling(
      */
     private static void check(PossiblePlans plans, Window window) {
         Parameters privacy = plans.settings();
-        Allowance allowance = new Allowance(window.epsilon(), window.days(), privacy.delta());
+        Allowance allowance = window.allowanceAt(privacy.delta());
         if (!allowance.sustains(plans)) {
             OptionalDouble largest = allowance.largestEpsilonFor(plans);
             throw new IllegalArgumentException(

@@ -53,7 +53,7 @@ public record Token(
     }
 
     /** Whether each person's claims give it a scope. Releases before 6.0.0 cannot read such a token. */
-    public boolean takesScopeFromClaims() {
+    private boolean takesScopeFromClaims() {
         return signOn != null && !signOn.whereFrom().isEmpty();
     }
 

@@ -11,8 +11,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** This node as a door of its cell: it takes {@link Envelope}s, and gathers the replies to their letters. */
@@ -55,9 +57,9 @@ final class CellDoor {
     private final Forwarder forwarder;
     private final Map<Ticket, Pending> pending = new ConcurrentHashMap<>();
 
-    CellDoor(Environment env, Peers peers, RpcHandler ledger) {
+    CellDoor(Environment env, Peers peers, RpcHandler ledger, Supplier<List<String>> cell) {
         this.env = env;
-        forwarder = new Forwarder(env, peers, ledger);
+        forwarder = new Forwarder(env, peers, ledger, cell);
     }
 
     /**
@@ -78,6 +80,10 @@ final class CellDoor {
         Duration patience = envelope.ticket() == 0 ? forwarder.untilRound().plus(FOR_VERDICTS) : FOR_VERDICTS;
         return news.thenCompose(_ -> env.within(patience, delivery.whole.copy(), null))
                 .thenApply(_ -> {
+                    // Failed replies would have the sender blame the letters' nodes, and try this door again.
+                    if (forwarder.isCutOff()) {
+                        throw new CompletionException(forwarder.cutOff());
+                    }
                     List<Reply> replies = delivery.takeReplies();
                     told.accept(replies.stream()
                             .filter(Reply::answered)

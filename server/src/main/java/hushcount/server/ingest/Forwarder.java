@@ -22,23 +22,22 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The second hop of producers' letters. All that a door has for one node travels in one message a round, and a node that
  * does not answer gets no more than a few. So a node's messages do not grow with the producers, nor with its own trouble.
  *
- * <p>Busy producers send at about the same moments, so a round comes soon after the first letter. A door whose envelopes do not overlap
- * has nothing to merge, and passes each on as it comes.
+ * <p>Rounds go by the wall clock alone. If letters set them off, one listener's event could decide the minute of others'.
  */
 final class Forwarder {
-    /** Covers the usual differences between producers' clocks and ways. */
-    static final Duration GATHERING = Duration.ofMillis(50);
+    /** It divides the gap between busy producers' departures. */
+    private static final long ROUND_MILLIS = 80;
 
-    static final Duration SHORTEST_ROUND = Duration.ofMillis(100);
-
-    /** Several of the producers' rounds, so that it outlasts the rest between them. */
-    private static final Duration CROWDED_TIME = Duration.ofSeconds(2);
+    /** From those departures to a round. It covers the usual differences between producers' clocks and ways. */
+    private static final long GATHERING_MILLIS = 50;
 
     private static final int MOST_UNANSWERED = 4;
     private static final int FULL_MESSAGE_BYTES = 2 << 20;
@@ -51,24 +50,23 @@ final class Forwarder {
 
     private static final class Line {
         final Queue<Waiting> waiting = new ArrayDeque<>();
-        int unanswered;
+        /** The letters of each message that is under way. */
+        final List<List<Waiting>> unanswered = new ArrayList<>();
     }
 
     private final Environment env;
     private final Peers peers;
     private final RpcHandler ledger;
+    private final CellContact contact;
     private final AtomicLong heldBytes = new AtomicLong();
     private final Map<String, Line> lines = new LinkedHashMap<>();
-    private long crowdedUntilNanos;
-    private long lastRoundNanos;
     private boolean roundIsSet;
 
-    Forwarder(Environment env, Peers peers, RpcHandler ledger) {
+    Forwarder(Environment env, Peers peers, RpcHandler ledger, Supplier<List<String>> cell) {
+        contact = new CellContact(peers, cell);
         this.env = env;
         this.peers = peers;
         this.ledger = ledger;
-        crowdedUntilNanos = env.nanoTime();
-        lastRoundNanos = crowdedUntilNanos;
         peers.register(PeerMethod.FORWARDED_INGEST, this::receive);
     }
 
@@ -78,12 +76,14 @@ final class Forwarder {
                 : new Reply(letter, false, RpcException.describe(failure).getBytes(StandardCharsets.UTF_8));
     }
 
-    /** The answers of the letters' nodes. Refuses them all, before any work, if it holds too much already. */
+    /** The answers of the letters' nodes. Refuses them all, before any work, if it holds too much already or could pass none on. */
     List<CompletableFuture<byte[]>> forward(List<Letter> letters) throws IOException {
+        if (contact.isCutOff()) {
+            throw cutOff();
+        }
         if (heldBytes.get() > new HeapShares(env.maxHeapBytes()).forwardedRequests()) {
             throw new IOException(peers.self() + " has too many events to pass on");
         }
-        noteEnvelope();
         List<CompletableFuture<byte[]>> answers = new ArrayList<>();
         for (Letter letter : letters) {
             long bytes = (long) letter.request().size() + LETTER_BYTES;
@@ -93,22 +93,22 @@ final class Forwarder {
                     : enqueue(letter);
             answers.add(answer.whenComplete((_, _) -> heldBytes.addAndGet(-bytes)));
         }
-        setRound(untilRound());
+        setRound();
         return answers;
     }
 
-    /** How long a letter that comes now waits here, at most. */
-    synchronized Duration untilRound() {
-        long now = env.nanoTime();
-        return now - crowdedUntilNanos < 0
-                ? Duration.ofNanos(Math.max(GATHERING.toNanos(), lastRoundNanos + SHORTEST_ROUND.toNanos() - now))
-                : Duration.ZERO;
+    /** How long a letter that comes now waits here. */
+    Duration untilRound() {
+        return Duration.ofMillis(
+                ROUND_MILLIS - Math.floorMod(env.currentTimeMillis() - GATHERING_MILLIS, ROUND_MILLIS));
     }
 
-    private synchronized void noteEnvelope() {
-        if (heldBytes.get() > 0) {
-            crowdedUntilNanos = env.nanoTime() + CROWDED_TIME.toNanos();
-        }
+    boolean isCutOff() {
+        return contact.isCutOff();
+    }
+
+    IOException cutOff() {
+        return new IOException(peers.self() + " is cut off from its cell");
     }
 
     private synchronized CompletableFuture<byte[]> enqueue(Letter letter) {
@@ -119,10 +119,10 @@ final class Forwarder {
     }
 
     /** On the alarms' own thread, since a light one would wait behind all other work on a busy core. */
-    private synchronized void setRound(Duration delay) {
-        if (!roundIsSet && lines.values().stream().anyMatch(line -> !line.waiting.isEmpty())) {
+    private synchronized void setRound() {
+        if (!roundIsSet && (!lines.isEmpty() || contact.isCutOff())) {
             roundIsSet = true;
-            env.schedule(delay, this::runRound);
+            env.schedule(untilRound(), this::runRound);
         }
     }
 
@@ -131,12 +131,25 @@ final class Forwarder {
         long now = env.nanoTime();
         synchronized (this) {
             roundIsSet = false;
-            lastRoundNanos = now;
+            if (contact.isCutOff()) {
+                lines.values().forEach(line -> giveUp(line, work));
+            }
             lines.forEach((node, line) -> plan(node, line, now, work));
-            lines.values().removeIf(line -> line.waiting.isEmpty() && line.unanswered == 0);
+            lines.values().removeIf(line -> line.waiting.isEmpty() && line.unanswered.isEmpty());
+            if (!lines.isEmpty() || contact.isCutOff()) {
+                work.addFirst(contact::awaitedAnotherRound);
+            }
         }
         work.forEach(Runnable::run);
-        setRound(SHORTEST_ROUND);
+        setRound();
+    }
+
+    /** That ends the producers' wait for their replies, and they take another door. */
+    private void giveUp(Line line, List<Runnable> work) {
+        Stream.concat(line.waiting.stream(), line.unanswered.stream().flatMap(List::stream))
+                .filter(letter -> !letter.answer().isDone())
+                .forEach(letter -> work.add(() -> letter.answer().completeExceptionally(cutOff())));
+        line.waiting.clear();
     }
 
     private void plan(String node, Line line, long now, List<Runnable> work) {
@@ -147,7 +160,7 @@ final class Forwarder {
             if (next.deadlineNanos() - now <= 0) {
                 queue.remove();
                 work.add(() -> next.answer().completeExceptionally(new IOException(node + " does not keep up")));
-            } else if (line.unanswered < MOST_UNANSWERED
+            } else if (line.unanswered.size() < MOST_UNANSWERED
                     && bytes < FULL_MESSAGE_BYTES
                     && due.size() < Envelope.MAX_LETTERS) {
                 queue.remove();
@@ -156,7 +169,7 @@ final class Forwarder {
             }
         }
         if (!due.isEmpty()) {
-            line.unanswered++;
+            line.unanswered.add(due);
             work.add(() -> send(node, line, due, now));
         }
     }
@@ -172,9 +185,11 @@ final class Forwarder {
                         .forEach(reply -> settle(due.get(reply.letter()).answer(), reply)))
                 .whenComplete((_, failure) -> {
                     synchronized (this) {
-                        line.unanswered--;
+                        line.unanswered.remove(due);
                     }
-                    if (failure != null) {
+                    if (failure == null) {
+                        contact.heard();
+                    } else {
                         due.forEach(next -> next.answer().completeExceptionally(failure));
                     }
                 });

@@ -7,7 +7,9 @@ import hushcount.client.Limits;
 import hushcount.client.Transport;
 import hushcount.env.Environment;
 import hushcount.formats.Json;
+import hushcount.formats.Minutes;
 import hushcount.rpc.RpcHandler;
+import hushcount.server.admin.HeardWatermark;
 import hushcount.server.admin.Refusal;
 import hushcount.server.admin.TokenExpiry;
 import hushcount.server.identity.Genesis;
@@ -17,6 +19,7 @@ import hushcount.server.identity.Role;
 import hushcount.server.identity.Token;
 import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
+import hushcount.server.view.Cells;
 import hushcount.server.view.ClusterView;
 import hushcount.server.view.Progress;
 import hushcount.server.view.RealTime;
@@ -28,6 +31,7 @@ import hushcount.wire.Ingest;
 import hushcount.wire.Payload;
 import hushcount.wire.RouteTable;
 import hushcount.wire.Verdicts;
+import hushcount.wire.Watermark;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
@@ -74,6 +78,8 @@ public final class IngestService implements AutoCloseable {
     private final ClusterView views;
     private final Peers peers;
     private final RpcHandler ledger;
+    private final RpcHandler watermarks;
+    private final ReceiptDesk receipts;
     private final CellDoor door;
     private final VerdictTotals totals;
     private final Bookmarks bookmarks;
@@ -91,6 +97,8 @@ public final class IngestService implements AutoCloseable {
             ClusterView views,
             Peers peers,
             RpcHandler ledger,
+            RpcHandler watermarks,
+            ReceiptDesk receipts,
             PrometheusRegistry registry)
             throws IOException {
         this.env = env;
@@ -98,7 +106,9 @@ public final class IngestService implements AutoCloseable {
         this.views = views;
         this.peers = peers;
         this.ledger = ledger;
-        door = new CellDoor(env, peers, ledger);
+        this.watermarks = watermarks;
+        this.receipts = receipts;
+        door = new CellDoor(env, peers, ledger, this::ownCell);
         // The node that took them over HTTP counts these verdicts.
         peers.register(PeerMethod.ENVELOPE, envelope -> door.handle("", envelope, _ -> {}));
         totals = new VerdictTotals(
@@ -139,6 +149,7 @@ public final class IngestService implements AutoCloseable {
         if (!views.knowsTokens()) {
             throw new Refusal(503, "This node is cut off from the controller, so it cannot check the token.");
         }
+        requireTrace();
         View view = view();
         if (view.progress().holds(Progress.Hold.UNCLAIMED)) {
             throw new Refusal(503, Progress.UNCLAIMED_REASON);
@@ -149,6 +160,30 @@ public final class IngestService implements AutoCloseable {
         }
         return tokens.find(view.topology().tokens(), greeting.token())
                 .filter(token -> token.role() == Role.INGEST && TokenExpiry.works(token, views.realTime(env)));
+    }
+
+    private List<String> ownCell() {
+        View view = views.current();
+        if (view == null) {
+            return List.of();
+        }
+        Cells cells = Cells.of(view.topology().roster());
+        int cell = cells.cellOf(peers.self());
+        return cell == Cells.NONE ? List.of() : cells.members(cell);
+    }
+
+    /** Whether a producer that greets so may stay. One that only shows a receipt may not, but that is checked. */
+    public boolean admits(String greetingText) {
+        Greeting.receiptIn(greetingText).ifPresent(shown -> {
+            var _ = receipts.isSettled("(unknown token)", shown);
+        });
+        return producer(greetingText).isPresent();
+    }
+
+    private void requireTrace() {
+        if (!totals.hasLeftATrace()) {
+            throw new Refusal(503, "This node's disk takes no writes, and no other node has heard of its start yet.");
+        }
     }
 
     public String clusterId() {
@@ -218,6 +253,23 @@ public final class IngestService implements AutoCloseable {
         return door.handle(source, envelope, answers -> countAnswers(source, answers));
     }
 
+    /** Answers a {@link Watermark} from the binary port. */
+    public CompletableFuture<byte[]> passWatermark(String secret, byte[] request) {
+        HeardWatermark heard = new HeardWatermark(producer(secret).orElseThrow().name(), Watermark.decode(request));
+        return view().topology().roster().level().admitsRelease6()
+                ? CompletableFuture.completedFuture(new byte[0])
+                : watermarks.handle(heard.encode());
+    }
+
+    /** Answers {@link Ingest#RECEIPT_METHOD}. */
+    public CompletableFuture<byte[]> exchangeReceipt(String secret, byte[] shown) {
+        return receipts.exchange(producer(secret).orElseThrow().name(), shown);
+    }
+
+    public ReceiptDesk receipts() {
+        return receipts;
+    }
+
     private synchronized Routes routes() {
         View view = view();
         if (routes == null || routes.version() != view.version()) {
@@ -240,6 +292,7 @@ public final class IngestService implements AutoCloseable {
 
     /** A buffer with a column for each field that events need now. */
     public EventBuffer newBuffer(int expectedEvents) {
+        requireTrace();
         engine().follow(routes().forSelf());
         return engine().newBuffer(route().fields(), expectedEvents);
     }
@@ -328,6 +381,9 @@ public final class IngestService implements AutoCloseable {
                 sum = sum.plus(share.tally());
                 losses.addAll(share.losses());
             }
+        }
+        if (Minutes.day(view().progress().lostThroughMinute()) == day) {
+            losses.add("The cluster has lost part of that day's history, and perhaps of these totals.");
         }
         return new Totals(sum, missing, List.copyOf(losses));
     }

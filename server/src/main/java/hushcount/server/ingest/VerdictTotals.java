@@ -60,6 +60,7 @@ final class VerdictTotals implements AutoCloseable {
     private final StartAnnouncer announcer;
     private boolean newDisk;
     private int markedStarts;
+    private volatile boolean isStartOnDisk;
     private boolean closed;
 
     /** @param losses a sentence for each share of the day's verdicts that may be lost */
@@ -112,6 +113,11 @@ final class VerdictTotals implements AutoCloseable {
     /** Tries to save before the next turn. */
     CompletableFuture<Void> saveNow() {
         return CompletableFuture.runAsync(() -> save(false), files);
+    }
+
+    /** Whether a later run could tell that this one has been. Until then its verdicts could be lost without a trace. */
+    boolean hasLeftATrace() {
+        return isStartOnDisk || announcer.isChecked();
     }
 
     void add(int day, VerdictsBySource tally) {
@@ -194,6 +200,7 @@ final class VerdictTotals implements AutoCloseable {
                 losses.noteFiled(day);
             }
             losses.save(closed);
+            isStartOnDisk = true;
         } catch (IOException | UncheckedIOException e) {
             LOG.warn("Cannot save the verdict totals: {}", e.toString());
         }
@@ -210,6 +217,7 @@ final class VerdictTotals implements AutoCloseable {
                                 .putInt(losses.starts())
                                 .array());
                 markedStarts = losses.starts();
+                isStartOnDisk = true;
             }
         } catch (IOException e) {
             LOG.warn("Cannot count this start in {}: {}", startMark, e.toString());

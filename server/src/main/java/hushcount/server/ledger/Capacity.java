@@ -122,10 +122,12 @@ final class Capacity {
         return LedgerLimits.isLarge(env) ? Math.clamp(room, 0, env.processors() * HELD_BYTES_A_PROCESSOR) : 0;
     }
 
-    /** What slots may have borrowed of the margin counts as free, so that they alone never make the node warn or refuse. */
+    /**
+     * What slots have taken of the margin counts as free, so that they alone never make the node warn or refuse. They give way within
+     * a second, where a node that was full would hand all its leads to others that are just as short.
+     */
     NodeMemory memory() {
-        long borrowed = Math.clamp(-memoryWith(0).roomBytes(), 0, shares.lentToLeaders());
-        return memoryWith(Math.min(borrowed, slotBytes.getAsLong()));
+        return memoryWith(Math.clamp(-memoryWith(0).roomBytes(), 0, slotBytes.getAsLong()));
     }
 
     /** The nearest of three limits: on the whole process, on all tables, and on the counters' alone. */

@@ -31,7 +31,7 @@ final class HeadStart {
     private static final Logger LOG = LoggerFactory.getLogger(HeadStart.class);
     private static final FileFormat FORMAT = new FileFormat("HCLP", 1);
 
-    /** Nothing erases the listeners in such a machine's memory at their horizon, so it must not last. */
+    /** By then the guess is stale, and its slots only take memory. */
     static final Duration LONGEST = Duration.ofSeconds(30);
 
     private record Lead(int shard, List<String> members, long lastRescue) {}
@@ -75,10 +75,16 @@ final class HeadStart {
         }
     }
 
-    /** To be repeated until the first view, since a machine knows what memory it needs only once it is loaded. */
-    void goOn() throws IOException {
+    /** To be repeated until the first view, since a machine knows what memory it needs only once it is loaded. One that has
+     * listeners whose day is over is dropped, since nothing else would erase them from its memory. */
+    void goOn(int firstKeptDay) throws IOException {
         if (clock.nanoTime() - beganNanos > LONGEST.toNanos()) {
             end();
+        }
+        for (var machine : new TreeMap<>(machines).entrySet()) {
+            if (machine.getValue().oldestDay() < firstKeptDay) {
+                drop(machine.getKey());
+            }
         }
         List<UpgradingMachine> loading = List.copyOf(machines.values());
         long[] allowances = SlotMemory.divide(

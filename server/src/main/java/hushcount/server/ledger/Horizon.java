@@ -28,6 +28,9 @@ final class Horizon {
     /** A node whose time has leapt may have missed a change of the lateness, or have a wrong clock, and is about to hear of it. */
     static final Duration WAIT_FOR_PLAN = Duration.ofMinutes(1);
 
+    /** A node that restarts and hears no other clock for so long goes by its own, if a time daemon has set that. */
+    static final Duration WAIT_FOR_OTHER_CLOCKS = Duration.ofMinutes(5);
+
     private final Clock own;
     private final ClusterClock cluster;
 
@@ -36,6 +39,9 @@ final class Horizon {
 
     /** What {@link #LONGEST_STEP} has left out of that. */
     private long doubtedMillis;
+
+    /** Empty once a time has been agreed since the restart. */
+    private OptionalLong aloneSinceMillis = OptionalLong.empty();
 
     private long askedAtMillis;
     private long awakeSinceMillis;
@@ -103,6 +109,7 @@ final class Horizon {
     /** For a node that has restarted: the true time has reached this, since an earlier process trusted it. */
     void resumeFrom(long trustedMillis) {
         carriedMillis = OptionalLong.of(trustedMillis);
+        aloneSinceMillis = OptionalLong.of(steadyMillis());
     }
 
     /** A time that is reached even if this machine's clocks have jumped. Empty if there is none, or while the node waits for the plan of that time's day. */
@@ -111,8 +118,19 @@ final class Horizon {
         long gapMillis = steadyMillis() - askedAtMillis;
         OptionalLong agreed = agreedMillis(outlook);
         carryOn(gapMillis, agreed);
+        makeUpForDowntime(agreed);
         OptionalLong now = agreed.isPresent() ? agreed : carriedPlus(0);
         return hasWaited() || outlook.hasPlanAt(now) ? now : OptionalLong.empty();
+    }
+
+    private void makeUpForDowntime(OptionalLong agreed) {
+        if (agreed.isPresent()) {
+            aloneSinceMillis = OptionalLong.empty();
+        } else if (askedAtMillis - aloneSinceMillis.orElse(askedAtMillis) >= WAIT_FOR_OTHER_CLOCKS.toMillis()
+                && cluster.isOwnClockSet()) {
+            carriedMillis = OptionalLong.of(own.currentTimeMillis());
+            aloneSinceMillis = OptionalLong.empty();
+        }
     }
 
     private OptionalLong carriedPlus(long millis) {

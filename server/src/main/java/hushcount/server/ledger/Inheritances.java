@@ -24,9 +24,11 @@ final class Inheritances implements AutoCloseable {
      * @param seedFiles the {@linkplain hushcount.server.ledger.files.Capture#listingIn listing} of the child's first snapshot
      * @param slots completes once the parent's judge has come to the split
      * @param slotBytes they take no more than this
+     * @param oldestDay of which they may have listeners
      */
     @SuppressWarnings("ArrayRecordComponent") // Never compared.
-    record Inheritance(byte[] seedFiles, OpenRuns runs, CompletableFuture<SplitSlots> slots, long slotBytes) {
+    record Inheritance(
+            byte[] seedFiles, OpenRuns runs, CompletableFuture<SplitSlots> slots, long slotBytes, int oldestDay) {
         void discard() {
             var _ = slots.thenAccept(SplitSlots::close);
         }
@@ -70,11 +72,13 @@ final class Inheritances implements AutoCloseable {
         return Optional.of(left.inheritance);
     }
 
-    /** To be repeated. */
-    synchronized void discardUnclaimed() {
+    /** To be repeated. It also erases listeners whose day is over. */
+    synchronized void discardUnclaimed(int firstKeptDay) {
         for (int child : List.copyOf(byChild.keySet())) {
             Left left = byChild.get(child);
-            if (left != null && clock.nanoTime() - left.atNanos > UNCLAIMED_FOR.toNanos()) {
+            if (left != null
+                    && (left.inheritance.oldestDay < firstKeptDay
+                            || clock.nanoTime() - left.atNanos > UNCLAIMED_FOR.toNanos())) {
                 discard(child);
             }
         }

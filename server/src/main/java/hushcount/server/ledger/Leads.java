@@ -108,6 +108,16 @@ final class Leads implements AutoCloseable {
         }
     }
 
+    /** In words for the operator. */
+    List<String> describeSlowOnes() {
+        return copies.values().stream()
+                .filter(copy -> copy.proposer.staysSlow())
+                .map(
+                        copy -> "its verdicts for ledger " + copy.shard.id()
+                                + " have been slow for over 30 s, and no other node has taken over yet; check its link, disk and processor, or add nodes")
+                .toList();
+    }
+
     @Override
     public void close() {
         worker.close();

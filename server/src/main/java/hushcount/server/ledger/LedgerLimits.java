@@ -26,7 +26,7 @@ public record LedgerLimits(
     /** With these, a few hundred events fill entries, write runs, make checkpoints and halve slots. */
     public static final LedgerLimits TINY = new LedgerLimits(
             new hushcount.server.ledger.files.Limits(1 << 10, 1 << 10, 6 << 10, 4),
-            new hushcount.server.ledger.protocol.Limits(1 << 10, 2 << 10, 4, 1 << 10),
+            new hushcount.server.ledger.protocol.Limits(1 << 10, 2 << 10, 4, 1 << 10, 16 << 10),
             0);
 
     public static LedgerLimits of(Environment machine) {
@@ -37,7 +37,7 @@ public record LedgerLimits(
     private static LedgerLimits large(int processors) {
         return new LedgerLimits(
                 new hushcount.server.ledger.files.Limits(4 << 20, 32 << 20, 24 << 20, 512, 2),
-                new hushcount.server.ledger.protocol.Limits(2 << 20, 8 << 20, 64, 1 << 20),
+                new hushcount.server.ledger.protocol.Limits(2 << 20, 8 << 20, 64, 1 << 20, 192 << 20),
                 Math.min(processors * QUICK_BYTES_A_PROCESSOR, MOST_QUICK_BYTES));
     }
 

@@ -9,6 +9,7 @@ import hushcount.server.ledger.files.Capture;
 import hushcount.server.ledger.files.ShardFiles;
 import hushcount.server.ledger.leader.Heirs;
 import hushcount.server.ledger.leader.Proposer;
+import hushcount.server.ledger.protocol.AppliedPositions;
 import hushcount.server.ledger.protocol.Committed;
 import hushcount.server.ledger.protocol.JudgedEntry;
 import hushcount.server.ledger.protocol.MismatchException;
@@ -68,6 +69,8 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
     interface Surroundings {
         /** Whether another node's snapshot of that size may be copied. Its room on the disk is kept until the copy has ended. */
         boolean admitsCopy(int shard, long bytes, long replacedBytes);
+
+        void noteCopied(int shard, long bytes);
 
         void copyEnded(int shard);
 
@@ -133,6 +136,7 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
     private record InheritedAllowance(long bytes, long untilNanos) {}
 
     final Setting setting;
+    final AppliedPositions positions = new AppliedPositions();
 
     private final int shard;
     private final Surroundings surroundings;
@@ -255,6 +259,11 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
         return slotAllowance > 0;
     }
 
+    /** Whether its allowance is too small for all of its slots. */
+    boolean lacksMemory() {
+        return neededBytes() > slotAllowance;
+    }
+
     /** Whether events would notice the time that its slots take to open. */
     boolean isLarge() {
         Loaded state = loaded;
@@ -314,6 +323,14 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
 
     int firstKeptDay() {
         return firstKeptDay.get();
+    }
+
+    /** The first day of which it has listeners, or else the largest number. */
+    final int oldestDay() {
+        Loaded state = loaded;
+        return state == null
+                ? Integer.MAX_VALUE
+                : state.files.days().stream().findFirst().orElse(Integer.MAX_VALUE);
     }
 
     int agreedFirstDay() {
@@ -408,6 +425,7 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
             if (outcome.isEmpty()) {
                 return NOT_APPLIED;
             }
+            positions.apply(entry.position());
             handOn(state, outcome.get());
             int heapBytes = bytes.length
                     + entry.days().stream()
@@ -526,6 +544,11 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
     public boolean mayCopy(long bytes, long replacedBytes) {
         lacksDisk = !surroundings.admitsCopy(shard, bytes, replacedBytes);
         return !lacksDisk;
+    }
+
+    @Override
+    public void noteCopied(long bytes) {
+        surroundings.noteCopied(shard, bytes);
     }
 
     @Override
@@ -666,6 +689,7 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
                 setting.limits.judging(),
                 committed.commit(files.reading()),
                 inherited);
+        positions.load(committed.position());
         loaded = new Loaded(committed, files, judge, new AuditRounds(files), new SealAudit(files, SMALL_SHARD_BYTES));
         publish(committed.standing(), committed.fenceFloor());
         judge.review();
@@ -721,8 +745,10 @@ sealed class LedgerMachine implements ReplicatedMachine, ErasableEntries, AutoCl
         addToSeed(seed);
         HashRange range = child.state().standing().range();
         write(child.state().encode(), state.files.capture(range), seed);
+        // A leader that is short closes its upper slots first, and those are the child's.
+        long openBytes = state.judge.slotBytes() - (lacksMemory() ? state.judge.neededBytes() / 2 : 0);
         var left = new Inheritance(
-                Capture.listingIn(seed), state.files.openRuns(), new CompletableFuture<>(), state.judge.slotBytes());
+                Capture.listingIn(seed), state.files.openRuns(), new CompletableFuture<>(), openBytes, oldestDay());
         setting.threads.inheritances.leave(child.shard(), left);
         try {
             surroundings.childBorn(child.shard(), seed);

@@ -91,14 +91,14 @@ final class LedgerReplicas {
     }
 
     /** To be repeated until there is a view. See {@link HeadStart}. */
-    void awaitView(long slotBudgetBytes) throws IOException {
+    void awaitView(long slotBudgetBytes, int firstKeptDay) throws IOException {
         following.lock();
         try {
             if (!hasBegun) {
                 begin();
                 headStart.begin(slotBudgetBytes, this::newMachine);
             }
-            headStart.goOn();
+            headStart.goOn(firstKeptDay);
         } finally {
             following.unlock();
         }

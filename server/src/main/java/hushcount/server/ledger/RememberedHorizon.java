@@ -23,8 +23,8 @@ import org.slf4j.LoggerFactory;
 /**
  * A {@link Horizon} for a node that has restarted and finds no controller. It notes on disk each day's lateness, whose clocks to
  * ask, and the last time that it trusted. If those clocks answer after a restart, it ends the day on time. Otherwise it goes on
- * from the note by its monotonic clock, and so is late by as long as it was down: alone, it cannot tell a long outage from a
- * wall clock that is ahead. Not thread-safe.
+ * from the note by its monotonic clock, and so is late by as long as it was down: alone, it can tell a long outage from a
+ * wall clock that is ahead only if a time daemon has set that clock. Not thread-safe.
  */
 final class RememberedHorizon {
     private static final Logger LOG = LoggerFactory.getLogger(RememberedHorizon.class);

@@ -4,7 +4,7 @@ import java.util.EnumSet;
 import java.util.List;
 
 /**
- * Divides a node's memory for open slots. The shards that it leads come first, and their slots take turns if they do not fit.
+ * Divides a node's memory for open slots. The shards that it leads come first, and read excerpts of the slots that do not fit.
  * What is left keeps followers warm, each wholly or not at all, so that they can take over without reading their files.
  */
 final class SlotMemory {
@@ -33,7 +33,7 @@ final class SlotMemory {
         }
 
         long leastBytes() {
-            return Math.min(neededBytes, SLOT_BYTES);
+            return Math.min(neededBytes, LEAST_GROWTH_BYTES);
         }
 
         /** With room to grow, and to hold a slot twice while a newer checkpoint of it is opened. */
@@ -73,8 +73,8 @@ final class SlotMemory {
     }
 
     /**
-     * A shard that lacks even one byte reads whole slots again for every round of events. So a shortage falls on as few shards as
-     * possible, the last ones. Each keeps the room for one slot, which it would open whatever its allowance.
+     * A shard that lacks even one byte waits for the disk in every round of events. So a shortage falls on as few shards as possible, the
+     * last ones. Each keeps a little room, for the excerpts that it reads whatever its allowance.
      */
     private static void divideAmongLeaders(long budgetBytes, List<Claim> claims, long[] allowances) {
         List<Claim> leaders = claims.stream().filter(Claim::leads).toList();

@@ -71,6 +71,7 @@ public final class Node implements AutoCloseable {
             node.close();
             throw e;
         }
+        CopiedFiles.noteSettled(directory.data());
         return node;
     }
 

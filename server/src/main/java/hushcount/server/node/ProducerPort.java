@@ -7,6 +7,7 @@ import hushcount.server.ingest.IngestService;
 import hushcount.server.peer.IncompatibleCallers;
 import hushcount.wire.Envelope;
 import hushcount.wire.Ingest;
+import hushcount.wire.Watermark;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -22,12 +23,14 @@ public final class ProducerPort implements AutoCloseable {
         port = new RpcServer(
                 new InetSocketAddress(host, config.self().ingestPort()),
                 config.plainHttp() ? null : tls,
-                secret -> ingest.producer(secret).isPresent());
+                ingest::admits);
         port.hangUpWhile(() -> !ingest.knowsTokens());
         port.whenIncompatible((secret, reason) ->
                 ingest.producer(secret).ifPresent(token -> incompatible.refused(token.name(), reason)));
         port.registerWithToken(Ingest.METHOD, ingest::ingestBatches);
         port.registerWithToken(Envelope.METHOD, ingest::relayBatches);
+        port.registerWithToken(Watermark.METHOD, ingest::passWatermark);
+        port.registerWithToken(Ingest.RECEIPT_METHOD, ingest::exchangeReceipt);
         port.register(Ingest.ROUTE_METHOD, ingest::routeAfter);
     }
 

@@ -25,6 +25,11 @@ record SelfCheck(Services services, PeerNetwork peers) implements NodeHealth {
     }
 
     @Override
+    public boolean hasStoppedLedger() {
+        return services.ledger.hasStoppedCopy();
+    }
+
+    @Override
     public List<String> warnings() {
         List<String> warnings = new ArrayList<>();
         NodeMemory memory = services.ledger.memory();

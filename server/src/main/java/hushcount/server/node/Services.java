@@ -2,6 +2,7 @@ package hushcount.server.node;
 
 import hushcount.env.Environment;
 import hushcount.env.Urgency;
+import hushcount.formats.Minutes;
 import hushcount.server.admin.NodeRelease;
 import hushcount.server.admin.NodeReport;
 import hushcount.server.backup.SealedBackups;
@@ -28,6 +29,7 @@ import hushcount.server.identity.Genesis;
 import hushcount.server.identity.NodeConfig;
 import hushcount.server.identity.NodeDirectory;
 import hushcount.server.ingest.IngestService;
+import hushcount.server.ingest.ReceiptDesk;
 import hushcount.server.ledger.LedgerLimits;
 import hushcount.server.ledger.LedgerService;
 import hushcount.server.peer.AddressBook;
@@ -125,7 +127,7 @@ public final class Services implements AutoCloseable {
             link = running.keep(new ControllerLink(env, peers, rosters, directory));
             ReleaseMarks marks = new ReleaseMarks(env, genesis, buckets);
             link.checkStartAgainst(marks);
-            wallClock = new SampledClock(env, clockIsSynchronized, peers);
+            wallClock = new SampledClock(env, clockIsSynchronized, this::passedMillis, peers);
             link.onChange(this::findOwnLedgerGroup);
             link.onChange(() ->
                     wallClock.forget(node -> rosters.cells().roster().node(node).isEmpty()));
@@ -173,7 +175,16 @@ public final class Services implements AutoCloseable {
                     new KnownKeysDrafter(env, new KeyHasher(genesis.countKey()), counter.reader(), files, heap),
                     files,
                     marks));
-            ingest = running.keep(new IngestService(env, genesis, directory, link, anyCell, ledger::ingest, metrics));
+            ReceiptDesk receipts = new ReceiptDesk(
+                    env.secureRandom(),
+                    genesis,
+                    link,
+                    anyCell,
+                    new ReceiptDesk.Ledgers(ledger.places()::present, ledger.places()::find),
+                    new ReceiptDesk.Controller(link::freshView, link::halt),
+                    metrics);
+            ingest = running.keep(new IngestService(
+                    env, genesis, directory, link, anyCell, ledger::ingest, link::passWatermark, receipts, metrics));
             controller.beforeJoining(ingest.bookmarks()::catchUpToJoin);
             running.keep(new Worker(env, "bookmarks", this::keepBookmarksUp)).start();
             tokens = new LastKnownTokens(directory.knownTokens(), genesis.tokens());
@@ -188,7 +199,7 @@ public final class Services implements AutoCloseable {
                     () -> report(List.of()),
                     () -> copier.fetchedBytes() + counter.catchUpSteps(),
                     () -> ledger.isLoading() || counter.isLoading());
-            catalogue = new SharedCatalogue(files, link, disk);
+            catalogue = new SharedCatalogue(env, files, link, disk);
             soundness = new Soundness(env, peers, link, () -> report(List.of()));
             backups = new SealedBackups(
                     env,
@@ -290,6 +301,11 @@ public final class Services implements AutoCloseable {
         var _ = wallClock.agreedMillis(clockGroup());
         RealTime told = wallClock.realTime(clockGroup());
         link.noteTime(told.isKnown() ? told : wallClock.realTime(rosters.nearestGroup()));
+    }
+
+    private long passedMillis() {
+        View view = link.current();
+        return view == null ? Long.MIN_VALUE : Minutes.startMillis(view.lastMinuteThatHasBegun());
     }
 
     /** Peers whose clocks the node samples anyway, if it has any. */

@@ -74,12 +74,18 @@ public final class Soundness {
         if (opinions.stream().anyMatch(Opinion::findsCallerBehind)) {
             found.add(Impairment.BEHIND_LEADER);
         }
-        if (missesLivePeer(own, view, opinions) || isReachedByNone(own.node(), opinions)) {
+        boolean missesLivePeer = missesLivePeer(own, view, opinions);
+        if (missesLivePeer || isReachedByNone(own.node(), opinions)) {
             found.add(Impairment.BROKEN_LINK);
         }
-        boolean hasSoundPeer = opinions.stream()
-                .anyMatch(opinion ->
-                        opinion.isSound() && answers.keySet().stream().noneMatch(opinion::hasMissed));
+        boolean hasSoundPeer = answers.entrySet().stream().anyMatch(answer -> {
+            Opinion opinion = answer.getValue();
+            // In a ring of one-way cuts each node would defer to the one before it, so the least id stays.
+            boolean isNoBetter = missesLivePeer
+                    && opinion.hasMissed(own.node())
+                    && own.node().compareTo(answer.getKey()) < 0;
+            return opinion.isSound() && !isNoBetter && answers.keySet().stream().noneMatch(opinion::hasMissed);
+        });
         return hasSoundPeer || isCutOff(own, view) ? found : Set.of();
     }
 

@@ -107,6 +107,12 @@ public final class PeerMethod {
     public static final int ROSTER = 76;
     /** A node's wall clock. */
     public static final int CLOCK = 77;
+    /** The time as the operator has confirmed it, answered with whether the node's clock shows it. */
+    public static final int CONFIRM_TIME = 120;
+    /** Places in ledgers' histories from a producer's receipt, answered with what the node's copies know of each. */
+    public static final int FIND_PLACES = 121;
+    /** To the controller's leader: what a producer's receipt shows to be lost. */
+    public static final int HALT_FOR_RECEIPT = 122;
     /** What a node knows of a ledger shard that is to be rescued. */
     public static final int TESTIFY = 78;
     /** From the controller's leader: a view's version. The node gives no verdicts until it has followed a newer one. */
@@ -152,6 +158,9 @@ public final class PeerMethod {
     public static final int SAVE_BOOKMARKS = 97;
     /** A connector's name, answered with the bookmarks that a node keeps for it. */
     public static final int READ_BOOKMARKS = 98;
+
+    /** To the controller's leader, from level 7 on: a producer's watermark, with the name of its token. */
+    public static final int WATERMARK = 126;
 
     /** Whether a node is sound, and whether it finds the caller behind.  */
     public static final int SOUNDNESS = 119;

@@ -95,6 +95,9 @@ public interface ReplicatedMachine {
         return true;
     }
 
+    /** So many more of those bytes have been written. */
+    default void noteCopied(long bytes) {}
+
     default void copyEnded() {}
 
     /** The part of a snapshot that is written on another thread while entries are applied. It ends before any restore. */

@@ -95,9 +95,9 @@ public final class LookUps {
      *
      * @param over the values in which the denominator differs
      */
-    public Table ratio(
-            Release release, @Nullable Period period, Map<String, String> numerator, Map<String, String> over) {
-        Map<String, String> denominator = Denominator.of(numerator, over, catalogue);
+    public Table ratio(Release release, @Nullable Period period, Map<String, String> named, Map<String, String> over) {
+        Map<String, String> numerator = Denominator.partWithin(named, over, catalogue);
+        Map<String, String> denominator = Denominator.of(named, over, catalogue);
         List<Stop> stop = List.of(new Stop(release, period));
         KeyCompletion completion = completionAt(stop);
         List<Map<String, String>> keys = List.of(numerator, denominator);

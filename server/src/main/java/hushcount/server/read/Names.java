@@ -71,11 +71,10 @@ public final class Names {
         this.room = room;
     }
 
-    /** Those with exactly this name and, if one is given, this id. An id is passed over where the name has no other. */
+    /** Those with exactly this name and, if one is given, this id. An id is passed over where the catalogue has none for the name. */
     public List<Name> called(String name, @Nullable String id) {
         return columns.stream()
-                .flatMap(column -> namesakes(column, name).stream())
-                .filter(one -> id == null || one.id == null || one.id.equals(id))
+                .flatMap(column -> having(id, namesakes(column, name)))
                 .limit(most)
                 .toList();
     }
@@ -102,14 +101,22 @@ public final class Names {
         });
         Map<List<String>, List<Name>> byName = new HashMap<>();
         return best.stream()
-                .flatMap(match ->
-                        byName
-                                .computeIfAbsent(
-                                        List.of(match.column, match.name), _ -> namesakes(match.column, match.name))
-                                .stream()
-                                .filter(one -> one.id == null || one.id.equals(match.id)))
+                .flatMap(match -> having(
+                        match.id,
+                        byName.computeIfAbsent(
+                                List.of(match.column, match.name), _ -> namesakes(match.column, match.name))))
                 .distinct()
                 .toList();
+    }
+
+    private static Stream<Name> having(@Nullable String id, List<Name> namesakes) {
+        if (namesakes.size() != 1) {
+            return namesakes.stream().filter(one -> id == null || id.equals(one.id));
+        }
+        Name only = namesakes.getFirst();
+        return id == null || id.equals(only.id) || only.name.equals(only.id)
+                ? Stream.of(new Name(only.column, only.name, null, only.artists, only.labels))
+                : Stream.empty();
     }
 
     private static @Nullable Fit fitOf(Row row, String column, Search search, String whole) {
@@ -144,9 +151,7 @@ public final class Names {
             credit(one.artists, artistOf(row, column));
             credit(one.labels, isLabel ? "" : row.get("label"));
         });
-        return byId.values().stream()
-                .map(one -> byId.size() > 1 ? one : new Name(column, name, null, one.artists, one.labels))
-                .toList();
+        return List.copyOf(byId.values());
     }
 
     private void credit(Set<String> credits, String name) {

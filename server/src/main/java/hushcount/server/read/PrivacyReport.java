@@ -100,7 +100,8 @@ public final class PrivacyReport {
         }
         View view = releases.viewOfImports(from == null ? 0 : Minutes.firstOf(from), Minutes.lastOf(to));
         int lastEnded = Minutes.day(view.progress().nextMinute()) - 1;
-        boolean mayLackImports = from != null && (afterLoss.isPresent() || view.mayHaveForgottenDays());
+        boolean mayHaveForgotten = afterLoss.isPresent() || view.mayHaveForgottenDays();
+        boolean mayLackImports = from != null && mayHaveForgotten;
         if ((to < firstDayThatMayHaveSpent(view, to) && !mayLackImports) || to > afterLoss.orElse(lastEnded)) {
             var _ = day(to); // Refuses a day before the cluster, or one without a plan yet.
             view = releases.view();
@@ -109,11 +110,20 @@ public final class PrivacyReport {
         // A cluster that lost every disk may not know when it began.
         int firstCharged =
                 from == null ? earliest : view.schedule().firstPossibleMinute() == 0 ? from : Math.max(from, earliest);
-        return account(view, from != null && mayLackImports ? from : firstCharged, firstCharged, to);
+        return account(
+                view,
+                from != null && mayLackImports ? from : firstCharged,
+                firstCharged,
+                to,
+                from == null && mayHaveForgotten);
     }
 
-    /** Nothing is known of the days before the first that is charged, not even that the cluster ran on them. */
-    private static Map<String, Object> account(View view, int first, int firstCharged, int to) {
+    /**
+     * Nothing is known of the days before the first that is charged, not even that the cluster ran on them.
+     *
+     * @param mayBeginLate whether all days were asked for, and an import before the first may be lost
+     */
+    private static Map<String, Object> account(View view, int first, int firstCharged, int to, boolean mayBeginLate) {
         SpentBudget spent = view.schedule().spent();
         Set<Integer> doubted = view.unrecordedDaysThrough(to).boxed().collect(Collectors.toSet());
         int[] mayHaveRun = IntStream.rangeClosed(first, to)
@@ -135,8 +145,13 @@ public final class PrivacyReport {
                 .toList());
         report.put("epsilon", together.epsilon());
         report.put("delta", together.delta());
-        report.put("complete", unrecorded.isEmpty());
+        List<String> onWord = view.schedule().daysOnWord().stream()
+                .filter(day -> day >= first && day <= to)
+                .map(Minutes::formatDay)
+                .toList();
+        report.put("complete", unrecorded.isEmpty() && onWord.isEmpty() && !mayBeginLate);
         report.put("unrecorded_days", unrecorded);
+        report.put("days_on_operators_word", onWord);
         return report;
     }
 
@@ -173,7 +188,7 @@ public final class PrivacyReport {
         if (number < Minutes.day(view.firstPossibleMinute())) {
             throw Releases.refusal(Unreadable.NEVER, subject);
         }
-        if (number < view.schedule().firstRetainedDay()) {
+        if (number < view.schedule().firstReadableDay()) {
             throw Releases.refusal(Unreadable.PAST_RETENTION, subject);
         }
         Optional<Day> known = view.schedule().day(number);

@@ -22,7 +22,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +52,12 @@ record ScopedCounters(CounterReader all, ChartReader charts, Editions editions) 
         return all.lookUp(topology, day, keys, minutes);
     }
 
+    /** They decide marks, which are the same for every reader, and are never shown. */
+    @Override
+    public CompletableFuture<List<List<String>>> largeGroups(Topology topology, Published day, int minute) {
+        return all.largeGroups(topology, day, minute);
+    }
+
     private void require(Map<String, String> key, DayKeys day) {
         if (!editions.allowsLookUp(key, day)) {
             Map<String, List<String>> where = editions.present().scope().where();
@@ -57,8 +65,18 @@ record ScopedCounters(CounterReader all, ChartReader charts, Editions editions) 
                     ? KeyCompletion.noRecordWith(key)
                     : new Refusal(
                             Refusal.Type.OUTSIDE_SCOPE,
-                            "There is no key %s within this token's scope, %s.".formatted(new TreeMap<>(key), where));
+                            "There is no key with %s within this token's scope, %s."
+                                    .formatted(
+                                            spelt(key, value -> value),
+                                            spelt(where, values -> String.join(" or ", values))));
         }
+    }
+
+    private static <V> String spelt(Map<String, V> fields, Function<V, String> text) {
+        return new TreeMap<>(fields)
+                .entrySet().stream()
+                        .map(field -> field.getKey() + " " + text.apply(field.getValue()))
+                        .collect(Collectors.joining(" and "));
     }
 
     @Override

@@ -70,11 +70,6 @@ public record Settings(
         return new PossiblePlans(privacy, watch);
     }
 
-    public Settings withoutWatchList() {
-        return new Settings(
-                privacy, lateness, earliness, retentionDays, cellSize, new WatchList(0, watch.points()), store);
-    }
-
     public Settings withLateness(Lateness other) {
         return new Settings(privacy, other, earliness, retentionDays, cellSize, watch, store);
     }

@@ -46,8 +46,12 @@ public final class AuthenticatedStream {
     }
 
     public void seal(String name, InputStream plain, OutputStream out) throws IOException {
+        seal(name, plain, out, new SecureRandom());
+    }
+
+    public void seal(String name, InputStream plain, OutputStream out, SecureRandom random) throws IOException {
         byte[] salt = new byte[SALT_BYTES];
-        new SecureRandom().nextBytes(salt);
+        random.nextBytes(salt);
         out.write(VERSION);
         out.write(salt);
         transform(Cipher.ENCRYPT_MODE, salt, name, BLOCK_BYTES, plain, out);

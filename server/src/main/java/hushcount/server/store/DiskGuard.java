@@ -116,6 +116,11 @@ public final class DiskGuard {
         }
     }
 
+    /** That part of a claim now shows in the free bytes, and would otherwise count twice. */
+    public synchronized void noteWritten(Object claimant, long bytes) {
+        claimedBytes.computeIfPresent(claimant, (_, claimed) -> Math.max(0, claimed - bytes));
+    }
+
     public synchronized void release(Object claimant) {
         claimedBytes.remove(claimant);
     }

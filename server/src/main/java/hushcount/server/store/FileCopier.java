@@ -21,7 +21,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.LongPredicate;
 import java.util.zip.CRC32C;
 
 /**
@@ -75,6 +74,16 @@ public final class FileCopier implements AutoCloseable {
         default void add(Path file) throws IOException {}
     }
 
+    /** The borrower's disk. */
+    @FunctionalInterface
+    public interface Room {
+        /** Comes once, before anything is written. */
+        boolean fits(long bytes);
+
+        /** So many more of those bytes are on the disk, and need no longer be kept free. */
+        default void noteWritten(long bytes) {}
+    }
+
     private record Listed(Path file, long size) {}
 
     /** One per node. */
@@ -97,13 +106,12 @@ public final class FileCopier implements AutoCloseable {
     }
 
     /** The same, but it fails at once if the sum of their sizes does not fit. */
-    public void fetch(String node, String kind, String name, Path target, LongPredicate fits) throws IOException {
-        fetch(node, kind, name, target, fits, Stock.NONE);
+    public void fetch(String node, String kind, String name, Path target, Room room) throws IOException {
+        fetch(node, kind, name, target, room, Stock.NONE);
     }
 
     /** The same for a sealed directory, but it links to the files that the stock has, and only the others must fit. */
-    public void fetch(String node, String kind, String name, Path target, LongPredicate fits, Stock stock)
-            throws IOException {
+    public void fetch(String node, String kind, String name, Path target, Room room, Stock stock) throws IOException {
         Directories.deleteTree(target);
         var listing = new ByteReader(
                 call(node, PeerMethod.OPEN_FILES, request().writeString(kind).writeString(name)));
@@ -123,7 +131,7 @@ public final class FileCopier implements AutoCloseable {
                     .filter(listed -> !held.containsKey(listed))
                     .mapToLong(Listed::size)
                     .sum();
-            if (!fits.test(bytes)) {
+            if (!room.fits(bytes)) {
                 throw new IOException("this node's disk has no room for the " + bytes + " bytes of " + name);
             }
             Directories.create(target);
@@ -131,7 +139,7 @@ public final class FileCopier implements AutoCloseable {
             for (int number = 0; number < files.size(); number++) {
                 Listed listed = files.get(number);
                 if (!held.containsKey(listed)) {
-                    checksums.put(listed.file(), copy(node, loan, number, listed.file(), listed.size()));
+                    checksums.put(listed.file(), copy(node, loan, number, listed, room));
                     stock.add(listed.file());
                 }
             }
@@ -141,7 +149,7 @@ public final class FileCopier implements AutoCloseable {
                 if (own != null && linkIfSound(wanted, own)) {
                     checksums.put(listed.file(), wanted.checksum());
                 } else if (own != null) {
-                    checksums.put(listed.file(), copy(node, loan, files.indexOf(listed), listed.file(), listed.size()));
+                    checksums.put(listed.file(), copy(node, loan, files.indexOf(listed), listed, _ -> true));
                     stock.add(listed.file());
                 }
             }
@@ -198,16 +206,18 @@ public final class FileCopier implements AutoCloseable {
     }
 
     /** Returns the file's CRC32C. It is synced as it grows, since one long sync at the end would hold up the logs'. */
-    private int copy(String node, long loan, int number, Path file, long size) throws IOException {
+    private int copy(String node, long loan, int number, Listed listed, Room room) throws IOException {
+        Path file = listed.file();
         Files.createDirectories(Directories.parentOf(file));
         CRC32C checksum = new CRC32C();
         try (var output = new DirectOutput(file)) {
-            for (long synced = 0; output.size() < size; ) {
+            for (long synced = 0; output.size() < listed.size(); ) {
                 var request = request().writeLong(loan).writeVarint(number).writeVarint(output.size());
                 byte[] piece = readPiece(node, request);
                 fetchedBytes.add(piece.length);
                 checksum.update(piece);
                 output.write(piece);
+                room.noteWritten(piece.length);
                 if (output.size() - synced >= ChecksummedOutput.SYNC_BYTES) {
                     output.sync();
                     synced = output.size();

@@ -1,31 +1,39 @@
 package hushcount.server.store;
 
+import java.lang.ref.SoftReference;
 import java.util.LinkedHashMap;
 import java.util.Optional;
 
-/** Keeps the most recently used values within a number of bytes. Any thread may use it. */
+/**
+ * Keeps the most recently used values within a number of bytes. They are held softly, so the collector drops them all before the heap
+ * would run out. Any thread may use it.
+ */
 public final class LruCache<K, V> {
     private record Entry<V>(V value, long bytes) {}
 
-    private final LinkedHashMap<K, Entry<V>> entries = new LinkedHashMap<>(16, 0.75f, true);
+    private static final class Contents<K, V> {
+        final LinkedHashMap<K, Entry<V>> entries = new LinkedHashMap<>(16, 0.75f, true);
+        long bytes;
+    }
+
     private final long mostBytes;
-    private long bytes;
+    private SoftReference<Contents<K, V>> contents = new SoftReference<>(new Contents<>());
 
     public LruCache(long mostBytes) {
         this.mostBytes = mostBytes;
     }
 
     public synchronized Optional<V> get(K key) {
-        return Optional.ofNullable(entries.get(key)).map(Entry::value);
+        return Optional.ofNullable(contents().entries.get(key)).map(Entry::value);
     }
 
     /** The bytes are those of the key and the value together. */
     public synchronized void put(K key, V value, long entryBytes) {
-        remove(key);
-        entries.put(key, new Entry<>(value, entryBytes));
-        bytes += entryBytes;
-        while (bytes > mostBytes) {
-            bytes -= entries.pollFirstEntry().getValue().bytes;
+        Contents<K, V> held = contents();
+        Entry<V> replaced = held.entries.put(key, new Entry<>(value, entryBytes));
+        held.bytes += entryBytes - (replaced == null ? 0 : replaced.bytes);
+        while (held.bytes > mostBytes) {
+            held.bytes -= held.entries.pollFirstEntry().getValue().bytes;
         }
     }
 
@@ -43,7 +51,17 @@ public final class LruCache<K, V> {
     }
 
     public synchronized void remove(K key) {
-        Entry<V> removed = entries.remove(key);
-        bytes -= removed == null ? 0 : removed.bytes;
+        Contents<K, V> held = contents();
+        Entry<V> removed = held.entries.remove(key);
+        held.bytes -= removed == null ? 0 : removed.bytes;
+    }
+
+    private Contents<K, V> contents() {
+        Contents<K, V> held = contents.get();
+        if (held == null) {
+            held = new Contents<>();
+            contents = new SoftReference<>(held);
+        }
+        return held;
     }
 }

@@ -2,6 +2,17 @@ package hushcount.server.store;
 
 /** How a node divides its machine's memory, in bytes. The heap takes a quarter, and the page cache what is left. */
 public record MemoryShares(long machine) {
+    private static final long MOST_HEAP_BYTES = 30L << 30;
+
+    /** The JVM's own memory, and the buffers and workspaces outside the heap. Measured on busy nodes; see journal/excerpts.md. */
+    private static final long MOST_OVERHEAD_BYTES = 768 << 20;
+
+    /** What leaders' slots and the counters can count on once load has made the heap grow to its limit. That is 41% of 4 GiB, and 54% from 16 GiB on. */
+    public long roomWhenBusy() {
+        long besidesTables = Math.min(machine / 4, MOST_HEAP_BYTES) + Math.min(machine / 3, MOST_OVERHEAD_BYTES);
+        return Math.min(listenersAndCounters() - margin(), wholeNode() - margin() + lentToLeaders() - besidesTables);
+    }
+
     /** From here on, the counters' pages that may be paged out come from a scratch file. */
     public long countersBeforeSpilling() {
         return machine / 6;
@@ -19,7 +30,7 @@ public record MemoryShares(long machine) {
 
     /** Self-set caps keep the listeners that a node leads within this. Half as much again nearly fits when a zone fails. */
     public long plannedForListeners() {
-        return machine / 8 * 3;
+        return roomWhenBusy() / 13 * 9;
     }
 
     /** Followers' slots leave this much free below the nearest limit, and so do copies that move to the node. */

@@ -122,6 +122,7 @@ public class Scratch {
                 return false;
             }
             writtenBytes += bytes.limit();
+            disk.noteWritten(claimant, bytes.limit());
             releaseIfFull();
             return true;
         }

@@ -24,6 +24,7 @@ public final class SystemCalls {
     private static final int READ_ONLY = 0x80000;
 
     private static final int TIME_ERROR = 5;
+    private static final int FADV_DONTNEED = 4;
     private static final long SYS_QUOTACTL_FD = 443;
     private static final long Q_GETQUOTA = 0x800007L << 8;
     private static final long USRQUOTA = 0;
@@ -89,10 +90,18 @@ public final class SystemCalls {
         }
     }
 
+    /** Has the next read of a file come from the disk, as far as its pages are written and not mapped. The cache would hide rot. */
+    public static void dropFromCache(Path file) {
+        var _ = askOpened(
+                file, (opened, _) -> (int) NativeMemory.call(Linux.FADVISE, opened, 0L, 0L, FADV_DONTNEED) == 0);
+    }
+
     /** Linked at first use, since other systems lack them or give them another meaning. */
     private static final class Linux {
         static final MethodHandle SETPRIORITY =
                 NativeMemory.link("setpriority", FunctionDescriptor.ofVoid(JAVA_INT, JAVA_INT, JAVA_INT));
+        static final MethodHandle FADVISE = NativeMemory.link(
+                "posix_fadvise", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
         static final MethodHandle ADJTIMEX = NativeMemory.link("adjtimex", FunctionDescriptor.of(JAVA_INT, ADDRESS));
     }
 

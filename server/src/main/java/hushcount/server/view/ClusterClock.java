@@ -12,6 +12,11 @@ public interface ClusterClock {
      */
     OptionalLong agreedMillis(List<String> nodes);
 
+    /** The same for a cluster that is being created. It has no minute to lose yet, so no slow clock holds the others back. */
+    default OptionalLong foundingMillis(List<String> nodes) {
+        return agreedMillis(nodes);
+    }
+
     /** Whether no majority of the nodes' clocks show about that time, so that it may be far from the true one. */
     default boolean isDisputed(long millis, List<String> nodes) {
         return false;
@@ -28,6 +33,11 @@ public interface ClusterClock {
     /** Whether every one of the nodes' clocks that answers shows that time or a later one. */
     default boolean allHaveReached(long millis, List<String> nodes) {
         return true;
+    }
+
+    /** Whether a time daemon says that it has set this machine's clock. */
+    default boolean isOwnClockSet() {
+        return false;
     }
 
     /** Whether it moves by itself, so that work can be timed by how far away the minute's end is. */

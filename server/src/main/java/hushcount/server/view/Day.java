@@ -56,6 +56,9 @@ public record Day(
         boolean pricesGivenUp,
 
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String importedInput) {
+    /** A day's plan is made from what stands so long before it. */
+    public static final int PLANNED_MINUTES_AHEAD = 60;
+
     /**
      * Where a day stands. A day has a record from when its plan is frozen until it is erased, and these are all its transitions:
      *

@@ -22,6 +22,11 @@ public record Incident(int firstMinute, int lastMinute, Map<String, String> wher
         return firstMinute <= last && first <= lastMinute;
     }
 
+    /** From the earlier start to the later end, of the same keys as this one. */
+    public Incident spanning(Incident other) {
+        return new Incident(Math.min(firstMinute, other.firstMinute), Math.max(lastMinute, other.lastMinute), where);
+    }
+
     /** Whether a lost event may belong to a key. A key without one of the fields, as a track's total lacks the region, holds all its values. */
     public boolean touches(List<String> fields, List<String> values) {
         for (int field = 0; field < fields.size(); field++) {

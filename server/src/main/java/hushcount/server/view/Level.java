@@ -1,7 +1,6 @@
 package hushcount.server.view;
 
 import hushcount.privacy.RuleVersions;
-import hushcount.server.settings.Lateness;
 import hushcount.server.settings.Settings;
 import hushcount.wire.Program;
 
@@ -18,19 +17,13 @@ public record Level(int current, int ordered) {
 
     private static final int OF_RELEASE_5 = 5;
     private static final int OF_RELEASE_6 = 6;
-    private static final RuleVersions RULES_OF_RELEASE_5 = new RuleVersions(3, 5);
     private static final RuleVersions RULES_OF_RELEASE_6 = new RuleVersions(3, 6);
 
     public static Level at(int level) {
         return new Level(level, level);
     }
 
-    /** While this holds, members may run 5.0.0 or go back to it, so nothing may be sent or logged that it cannot read. */
-    public boolean admitsRelease5() {
-        return current <= OF_RELEASE_5;
-    }
-
-    /** The same for 6.0.0. */
+    /** While this holds, members may run 6.0.0 or go back to it, so nothing may be sent or logged that it cannot read. */
     public boolean admitsRelease6() {
         return current <= OF_RELEASE_6;
     }
@@ -42,18 +35,11 @@ public record Level(int current, int ordered) {
 
     /** A newer release's command may name rules that the nodes which may yet go back could not read. */
     public Settings admitted(Settings given) {
-        return given.atMost(rules()).withLateness(admitted(given.lateness()));
-    }
-
-    public Lateness admitted(Lateness given) {
-        return admitsRelease5() ? Lateness.of(given.limit()) : given;
+        return given.atMost(rules());
     }
 
     /** The rules of the days that are planned now. A release with new rules names the old ones here for the old level. */
     public RuleVersions rules() {
-        if (admitsRelease5()) {
-            return RULES_OF_RELEASE_5;
-        }
         if (admitsRelease6()) {
             return RULES_OF_RELEASE_6;
         }

@@ -12,6 +12,8 @@ import java.util.Optional;
  * @param counterBytes what its counter copies take
  */
 public record NodeMemory(long shareBytes, long spareBytes, long counterBytes) {
+    public static final String IS_FULL = "its memory is full; add nodes";
+
     /** The most that further copies may take. The rest is for the day's growth. */
     public long roomBytes() {
         return spareBytes - new MemoryShares(shareBytes).margin();
@@ -34,7 +36,7 @@ public record NodeMemory(long shareBytes, long spareBytes, long counterBytes) {
     /** In words for the operator. */
     public Optional<String> warning() {
         if (full()) {
-            return Optional.of("its memory is full; add nodes");
+            return Optional.of(IS_FULL);
         }
         return nearlyFull()
                 ? Optional.of("its memory is nearly full, with " + (spareBytes >> 20) + " MiB to spare; add nodes")

@@ -27,6 +27,7 @@ public final class RelayedPeers implements Peers {
             PeerMethod.READ_COUNTS,
             PeerMethod.VERDICT_TOTALS,
             PeerMethod.ENTER_START,
+            PeerMethod.FIND_PLACES,
             PeerMethod.LEDGER_TIME,
             PeerMethod.UPLOAD_SHARD,
             PeerMethod.FETCH_SHARD);

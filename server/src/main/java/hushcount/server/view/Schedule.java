@@ -1,6 +1,8 @@
 package hushcount.server.view;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Parameters;
 import hushcount.server.settings.StoreSettings;
@@ -32,6 +34,8 @@ import org.jspecify.annotations.Nullable;
  * @param writer null at level 4, and until a cluster that is not halted has a store
  * @param incidents in the order of time; none below level 6
  * @param importing null unless an import is under way or was broken off
+ * @param daysOnWord in order, those that were published twice if an operator's order was wrong; none below level 7
+ * @param hiddenBefore earlier days had expired, and stay so for readers until a restore has brought all their shards; 0 below level 7
  */
 public record Schedule(
         long version,
@@ -46,7 +50,11 @@ public record Schedule(
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Duration lateness,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable StoreWriter writer,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Incident> incidents,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable StagedImport importing) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable StagedImport importing,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Integer> daysOnWord,
+
+        @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+        int hiddenBefore) {
     /** Days that follow each other under the same parameters. */
     public record Spending(int firstDay, int lastDay, Parameters parameters) {}
 
@@ -54,6 +62,7 @@ public record Schedule(
         unrecordedDays = Objects.requireNonNullElse(unrecordedDays, List.of());
         lost = Objects.requireNonNullElse(lost, LostDays.NONE);
         incidents = Objects.requireNonNullElse(incidents, List.of());
+        daysOnWord = Objects.requireNonNullElse(daysOnWord, List.of());
     }
 
     /** One in which no day has expired. */
@@ -71,7 +80,9 @@ public record Schedule(
                 null,
                 null,
                 List.of(),
-                null);
+                null,
+                List.of(),
+                0);
     }
 
     /** The next version, with other days. */
@@ -128,6 +139,10 @@ public record Schedule(
     public Optional<Duration> latenessOfUnplannedDays() {
         return Optional.ofNullable(
                 lateness == null && !days.isEmpty() ? days.getLast().lateness().limit() : lateness);
+    }
+
+    public Schedule withDaysOnWord(List<Integer> changed) {
+        return edited(next -> next.daysOnWord = changed);
     }
 
     public Schedule withIncidents(List<Incident> changed) {
@@ -223,6 +238,15 @@ public record Schedule(
         return edited(next -> next.firstRetainedDay = day);
     }
 
+    /** Readers are told that earlier days are past the retention. */
+    public int firstReadableDay() {
+        return Math.max(firstRetainedDay, hiddenBefore);
+    }
+
+    public Schedule readableFrom(int day) {
+        return edited(next -> next.hiddenBefore = day > firstRetainedDay ? day : 0);
+    }
+
     public Schedule withoutDaysBefore(int end) {
         List<Day> kept = days.stream().filter(day -> day.number() >= end).toList();
         return edited(next -> {
@@ -276,7 +300,9 @@ public record Schedule(
                 next.lateness,
                 next.writer,
                 next.incidents,
-                next.importing);
+                next.importing,
+                next.daysOnWord,
+                next.hiddenBefore);
     }
 
     /** The components of the next version. */
@@ -289,6 +315,8 @@ public record Schedule(
         List<Integer> unrecordedDays = unrecordedDays();
         LostDays lost = lost();
         List<Incident> incidents = incidents();
+        List<Integer> daysOnWord = daysOnWord();
+        int hiddenBefore = hiddenBefore();
 
         @Nullable
         StoredCatalogue catalogue = catalogue();

@@ -60,6 +60,13 @@ public record Topology(
                 .collect(Collectors.toSet());
     }
 
+    /** Whether another node than those has a ledger. One that is dead or drained soon has none. */
+    public boolean hasLedgersBeyond(Placement placement) {
+        return !ledgers.stream()
+                .flatMap(shard -> shard.placement().members().stream())
+                .allMatch(placement.members()::contains);
+    }
+
     /** The nodes that take or give up a copy of a ledger, and the leaders that send one. */
     public Set<String> copyingNodes() {
         return ledgers.stream()

@@ -10,6 +10,8 @@ import java.util.stream.Stream;
 
 /** One consistent picture of the cluster. It may be old, but all that it says was once true. */
 public record View(long version, Topology topology, Schedule schedule, Progress progress) {
+    private static final int LAST_MINUTES_FOR_A_PLAN = 10;
+
     /** What a rollback adds to the version. No history has as many changes. */
     public static final long ROLLBACK_LEAP = 1L << 32;
 
@@ -51,7 +53,7 @@ public record View(long version, Topology topology, Schedule schedule, Progress 
         if (minute < firstPossibleMinute()) {
             return Unreadable.NEVER;
         }
-        if (Minutes.day(minute) < schedule.firstRetainedDay()) {
+        if (Minutes.day(minute) < schedule.firstReadableDay()) {
             return Unreadable.PAST_RETENTION;
         }
         if (minute >= progress.nextMinute()) {
@@ -62,6 +64,12 @@ public record View(long version, Topology topology, Schedule schedule, Progress 
                         && minute <= newest.proof().minute());
         if (covering.isPresent()) {
             return covering.get();
+        }
+        if (newestOf(Minutes.day(minute))
+                .filter(newest -> minute < newest.day().firstMinute())
+                .isPresent()) {
+            // A backup that begins earlier has other releases of that day, and would be refused.
+            return Unreadable.ABANDONED;
         }
         return mayBeRestored(Minutes.day(minute)) || wasCutOff(minute) ? Unreadable.UNKNOWN : Unreadable.ABANDONED;
     }
@@ -86,6 +94,12 @@ public record View(long version, Topology topology, Schedule schedule, Progress 
         }
         int reached = Math.max(published.minute() + 1, Minutes.of(time.earliestOr(0)));
         return Math.min(progress.nextMinute(), reached);
+    }
+
+    /** As far as the releases show. An abandonment moves the next minute ahead of the clocks. */
+    public int lastMinuteThatHasBegun() {
+        Publication published = progress.published();
+        return published == null ? schedule.firstMinute() : published.minute() + 1;
     }
 
     /** Whether the minute was published, and is only on nodes that may yet return. */
@@ -115,9 +129,25 @@ public record View(long version, Topology topology, Schedule schedule, Progress 
                 || !schedule.unrecordedDays().isEmpty();
     }
 
-    /** It tells a rehearsal from the live cluster. A rehearsal stays halted until it gets ledgers of its own, which begin at another minute. */
+    /** It tells a rehearsal from the live cluster. A rehearsal stays halted until it gets ledgers of its own, and so another origin. */
     public String run() {
-        return Integer.toString(topology.origin().firstMinute());
+        Origin origin = topology.origin();
+        return origin.firstMinute() + (origin.run() == 0 ? "" : "-" + Long.toHexString(origin.run()));
+    }
+
+    /**
+     * Whether tomorrow's plan is being made from the stored catalogue, which must then stay. From ten minutes before midnight on, a
+     * change may be what lets the plan be made at all.
+     */
+    public boolean plansWithCatalogueAt(long nowMillis) {
+        int minute = Minutes.of(nowMillis);
+        int minutesLeft = Minutes.PER_DAY - Minutes.ofDay(minute);
+        return minutesLeft <= Day.PLANNED_MINUTES_AHEAD
+                && minutesLeft > LAST_MINUTES_FOR_A_PLAN
+                && schedule.catalogue() != null
+                && !progress.halted()
+                && !schedule.days().isEmpty()
+                && schedule.days().getLast().number() <= Minutes.day(minute);
     }
 
     /** With an unbroken history, the day on which the cluster was created. */

@@ -7,13 +7,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hushcount.env.Environment;
 import hushcount.fixtures.Eventually;
-import hushcount.fixtures.KnownBug;
 import hushcount.formats.Json;
 import hushcount.formats.Minutes;
 import hushcount.rpc.RpcHandler;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.control.link.WitnessQuorum;
 import hushcount.server.control.orders.LeaseBook;
+import hushcount.server.control.orders.Protocol;
+import hushcount.server.control.orders.ReceiptHalts;
 import hushcount.server.control.release.Agreement;
 import hushcount.server.control.reports.Heartbeat;
 import hushcount.server.control.reports.NodeReports;
@@ -23,6 +24,7 @@ import hushcount.server.control.state.ControllerMachine;
 import hushcount.server.control.state.ControllerState;
 import hushcount.server.control.state.ViewPatch;
 import hushcount.server.control.witness.Generations;
+import hushcount.server.control.witness.ReceiptWait;
 import hushcount.server.control.witness.Succession;
 import hushcount.server.control.witness.Witness;
 import hushcount.server.identity.Genesis;
@@ -33,6 +35,7 @@ import hushcount.server.settings.Settings;
 import hushcount.server.settings.SettingsToml;
 import hushcount.server.settings.StoreAddress;
 import hushcount.server.store.Directories;
+import hushcount.server.view.LedgerShard;
 import hushcount.server.view.Level;
 import hushcount.server.view.Placement;
 import hushcount.server.view.Progress;
@@ -81,6 +84,7 @@ class ControllerLeaderTest implements Peers {
     private final Set<String> silent = new HashSet<>();
     private final List<Moment> moments = new ArrayList<>();
     private Environment env = Environment.SYSTEM;
+    private Duration receiptWait = Duration.ZERO;
     private String self = "n1";
     private int silentFromMinute;
     private boolean archivesAreWhole;
@@ -308,10 +312,74 @@ class ControllerLeaderTest implements Peers {
 
     /** An image of a disk keeps each file's identity, as these originals do while their copies run. */
     @Test
-    @KnownBug(ids = "L16", shownBy = "a second release of the minute under the same secret")
-    void imagesOfWholeDisksThatArePutBackPublishNoMinuteAgain() throws Exception {
+    void imagesOfWholeDisksThatArePutBackPublishNoMinuteAgainOnceAProducerShowsItsReceipt() throws Exception {
         publishAndPutImagesBack();
+        show(replica.machine.state().view().run(), FIRST_MINUTE, Map.of());
         assertThatTheMinuteIsNotPublishedAgain();
+        assertThat(leadership.status().problems())
+                .anyMatch(problem -> problem.contains("the producer fleet") && problem.contains("the releases up to"));
+    }
+
+    @Test
+    void aReceiptOfAnotherRunOrFromBeforeAWriteOffHaltsNothing() throws Exception {
+        View view = replica.machine.state().view();
+        LedgerShard shard = view.topology().ledgers().getFirst();
+        show("another", FIRST_MINUTE + 5, Map.of(shard.id(), shard.lastRescue()));
+        show(view.run(), 0, Map.of(shard.id(), shard.lastRescue() - 1));
+        assertThat(posted().halted()).isFalse();
+
+        show(view.run(), 0, Map.of(shard.id(), shard.lastRescue()));
+        assertThat(posted().rolledBack()).isTrue();
+    }
+
+    @Test
+    void theFirstReleaseUnderANewSaltWaitsForReceipts() throws Exception {
+        AtomicLong seconds = new AtomicLong();
+        env = withSteadyClock(seconds);
+        receiptWait = ReceiptWait.USUAL;
+        restart();
+        closeMinute();
+        assertThat(posted().published()).isNull();
+
+        seconds.addAndGet(receiptWait.toSeconds());
+        closeMinute();
+        assertThat(posted().accountedMinute()).isEqualTo(FIRST_MINUTE);
+
+        restart();
+        closeMinute();
+        assertThat(posted().accountedMinute()).as("under the same salt").isEqualTo(FIRST_MINUTE + 1);
+    }
+
+    @Test
+    void twoRecoveriesOfOneDayAreTwoRuns() throws Exception {
+        restartFromCopies(List.of("n1", "n2"));
+        closeMinute();
+        ControllerState halted = replica.machine.state();
+        Set<String> runs = new HashSet<>(Set.of(halted.view().run()));
+        for (int recovery = 0; recovery < 2; recovery++) {
+            for (String node : NODES) {
+                Directories.deleteTree(folder(node).root());
+            }
+            restartWith(halted);
+            closeMinute();
+            order(new AdminRequest.AbandonDay(LocalDate.parse("2026-03-05")));
+            runs.add(replica.machine.state().view().run());
+        }
+        assertThat(runs).hasSize(3);
+    }
+
+    private void show(String run, int minute, Map<Integer, Long> lostLedgers) throws Exception {
+        var receipt = new Protocol.UnhonouredReceipt("fleet", run, 1, minute, lostLedgers);
+        leadership.carryOut(receipt.producer(), admin -> ReceiptHalts.decide(admin.state(), receipt));
+    }
+
+    private static Environment withSteadyClock(AtomicLong seconds) {
+        return (Environment) Proxy.newProxyInstance(
+                Environment.class.getClassLoader(),
+                new Class<?>[] {Environment.class},
+                (_, method, arguments) -> method.getName().equals("nanoTime")
+                        ? (Object) TimeUnit.SECONDS.toNanos(seconds.get())
+                        : method.invoke(Environment.SYSTEM, arguments));
     }
 
     @Test
@@ -392,12 +460,7 @@ class ControllerLeaderTest implements Peers {
     @Test
     void aLeaderThatCannotReachTheStoreHandsOverOnlyToANodeThatCan() throws Exception {
         AtomicLong seconds = new AtomicLong();
-        env = (Environment) Proxy.newProxyInstance(
-                Environment.class.getClassLoader(),
-                new Class<?>[] {Environment.class},
-                (_, method, arguments) -> method.getName().equals("nanoTime")
-                        ? (Object) TimeUnit.SECONDS.toNanos(seconds.get())
-                        : method.invoke(Environment.SYSTEM, arguments));
+        env = withSteadyClock(seconds);
         restart();
         addStore();
         storeIsSilent = true;
@@ -452,10 +515,10 @@ class ControllerLeaderTest implements Peers {
     }
 
     @Test
-    @KnownBug(ids = "A65", shownBy = "a second release of the minute under the same secret")
     void norDoOldCopiesThatAreWronglyDeclaredMoved() throws Exception {
         publishAndPutImagesBack();
         restartFromCopies(NODES);
+        show(replica.machine.state().view().run(), FIRST_MINUTE, Map.of());
         order(new AdminRequest.DeclareMoved());
         assertThatTheMinuteIsNotPublishedAgain();
     }
@@ -585,6 +648,7 @@ class ControllerLeaderTest implements Peers {
                         null,
                         _ -> Optional.empty(),
                         new StagedStore(),
+                        receiptWait,
                         this::mark),
                 roster,
                 new NodeReports());

@@ -126,6 +126,8 @@ public final class PaperCluster {
     public final Set<String> withUnknownDay = new HashSet<>();
 
     /** What each copy of a ledger reports, from the next minute on. */
+    public int furtherSealedMinutes;
+
     public Function<LedgerShard, List<Seal>> seals =
             _ -> Collections.nCopies(state.progress().mostMinutesAtOnce(), new Seal(0, List.of()));
 
@@ -343,7 +345,11 @@ public final class PaperCluster {
                 members.stream()
                         .filter(member -> !leads || member.equals(node) || !leftOut.contains(member))
                         .toList(),
-                restarted ? 0 : state.progress().nextMinute() - (live.size() > members.size() / 2 ? 0 : 1),
+                restarted
+                        ? 0
+                        : state.progress().nextMinute()
+                                + furtherSealedMinutes
+                                - (live.size() > members.size() / 2 ? 0 : 1),
                 shard.splitChild() == 0 ? List.of() : List.of(shard.splitChild()),
                 new Seals(state.progress().nextMinute(), seals.apply(shard)),
                 new Space(0, SHARD_BYTES),

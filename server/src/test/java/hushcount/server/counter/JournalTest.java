@@ -11,6 +11,7 @@ import hushcount.fixtures.Eventually;
 import hushcount.privacy.Parameters;
 import hushcount.server.counter.file.DayLog;
 import hushcount.server.counter.journal.Journal;
+import hushcount.server.store.DiskGuard;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -67,6 +68,7 @@ class JournalTest {
                 var journal = new Journal(
                         Environment.SYSTEM,
                         crashBeforeCheckpointsOf(MIDNIGHT, cluster).getParent(),
+                        DiskGuard.none(),
                         0);
                 var log = new DayLog(cluster.file(NODE, 0, DAY, "log"))) {
             Files.createDirectories(cluster.file(NODE, 0, DAY, "log").getParent());
@@ -103,6 +105,7 @@ class JournalTest {
                 var journal = new Journal(
                         Environment.SYSTEM,
                         crashBeforeCheckpointsOf(MIDNIGHT + 1, own).getParent(),
+                        DiskGuard.none(),
                         0)) {
             crashBeforeCheckpointsOf(MIDNIGHT + 1, other);
             journal.follow(MIDNIGHT + 2);

@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import hushcount.server.store.HeapShares;
 import hushcount.server.view.HeapLender;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class AdmissionTest {
@@ -42,7 +45,7 @@ class AdmissionTest {
         long heapBytes = 640L << 20;
         for (var lane : Map.of(RequestClass.READ, heapBytes / 8, RequestClass.STREAM, heapBytes / 16)
                 .entrySet()) {
-            Admission admission = lane.getKey().newAdmission(heapBytes);
+            Admission admission = new Lanes(new HeapShares(heapBytes)).of(lane.getKey());
             admission.enter("slow").reserve(lane.getValue());
             admission.enter("slow").reserve(lane.getValue());
 
@@ -98,6 +101,29 @@ class AdmissionTest {
             assertThatCode(() -> admission.enter("a").reserve(300)).doesNotThrowAnyException();
         }
         assertThatCode(() -> admission.enter("a").reserve(100)).doesNotThrowAnyException();
+    }
+
+    @Test
+    void whileAnalystsHoldAThirdOfTheHeapTheyWaitInEveryLaneAndIngestGoesOn() throws Exception {
+        var heap = new HeapShares(1L << 30);
+        var lanes = new Lanes(heap);
+        Admission.Ticket largest = lanes.of(RequestClass.READ).enter("a");
+        largest.reserve(heap.largestHttpRequest());
+        Admission.Ticket events = lanes.of(RequestClass.INGEST).enter("producer");
+        events.reserve(heap.allHttpRequests() - heap.largestHttpRequest());
+        List<FutureTask<Boolean>> further = Stream.of(RequestClass.STREAM, RequestClass.INGEST)
+                .map(lane -> new FutureTask<>(() -> {
+                    lanes.of(lane).enter("b").reserve(1);
+                    return true;
+                }))
+                .toList();
+
+        further.forEach(AdmissionTest::startAndLetWait);
+        assertThat(further).noneMatch(task -> task.state() == Future.State.SUCCESS);
+        largest.close();
+        for (FutureTask<Boolean> task : further) {
+            assertThat(task.get()).isTrue();
+        }
     }
 
     private static void startAndLetWait(Runnable task) {

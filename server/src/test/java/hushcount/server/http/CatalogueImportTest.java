@@ -149,6 +149,20 @@ class CatalogueImportTest extends WithStagedNode {
     }
 
     @Test
+    void anEntitysSemicolonSplitsNoName() throws Exception {
+        store("", "track,artist\nhit,Simon &amp; Garfunkel; Ada");
+
+        assertThat(groups("artist")).containsExactlyInAnyOrder("Simon &amp; Garfunkel", "Ada");
+    }
+
+    @Test
+    void aWholeFileLeavesOutWhatIsWithdrawn() throws Exception {
+        store("", "track,artist,withdrawn\nhit,Ada,false\nhit,Bo,true");
+
+        assertThat(groups("artist")).containsExactly("Ada");
+    }
+
+    @Test
     void aNameMayHoldTheSeparatorInAnArrayOrIfNoneIsChosen() throws Exception {
         store("", "{\"track\":\"hit\",\"artist\":[\"Hi; Lo\"]}");
         assertThat(groups("artist")).containsExactly("Hi; Lo");
@@ -157,13 +171,16 @@ class CatalogueImportTest extends WithStagedNode {
     }
 
     @Test
-    void manyCellsThatLookLikeListsGetAWarningAndAFewDoNot() throws Exception {
+    void manyCellsThatLookLikeListsGetAWarningOrIfTheyNameSoloistsARefusal() throws Exception {
         String soloists =
                 IntStream.range(0, 30).mapToObj(n -> "t" + n + ",Ada\n").collect(Collectors.joining());
         String file = "track,artist\n" + soloists + "hit,\"Tyler, The Creator\"\n";
 
         assertThat(warnings("", file)).isEmpty();
-        assertThat(warnings("", file + "duet,\"Ada, Bo\"\n")).contains("2 of 32", "--split 'artist=, '");
+        assertThat(warnings("", file + "trio,\"Earth, Wind & Fire\"\n")).contains("2 of 32", "--split 'artist=, '");
+        assertThat(store("", file + "duet,\"Ada, Bo\"\n").refusal()).contains("Ada, Bo", "--split 'artist=, '");
+        assertThat(store("", "track,artist\nhit,Bo feat. Ada\nsolo,Ada").refusal())
+                .contains("'artist= feat. '");
         assertThat(warnings("?split_artist=", file + "duet,\"Ada, Bo\"\n")).isEmpty();
         assertThat(warnings("", "track,album\nhit,Low Tide; Best Of")).contains("--split 'album=; '");
     }

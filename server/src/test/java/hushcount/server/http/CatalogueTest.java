@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import hushcount.server.settings.SettingsToml;
 import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -58,6 +59,58 @@ class CatalogueTest extends WithStagedNode {
 
         assertThat(cells(node.get("/v1/top?search=" + URLEncoder.encode(sought, UTF_8)), "track"))
                 .containsExactly("b-side");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            hit,Ada,,Hits,,Harbour,2020    | b-side,Bo,,Hits,,Attic,2020       | album=Hits | artist=Ada, artist=Bo
+            hit,Ada,,Hits,,,               | b-side,Bo,,Hits,,,                | album=Hits | artist=Ada, artist=Bo
+            hit,Ada,,Hits,,Harbour,2020    | b-side,Bo,,Hits,,Harbour,2021     | album=Hits | artist=Ada, artist=Bo
+            hit,,,Hits,,Harbour,           | b-side,,,Hits,,Attic,             | album=Hits | label=Harbour, label=Attic
+            hit,Ada,,Hits,g1,Harbour,2020  | b-side,Ada,,Hits,g2,Harbour,2020  | album=Hits | album_id=g1, album_id=g2
+            hit,Ada,x,Hits,,Harbour,2020   | b-side,Ada,y,Hits,,Attic,2021     | album=Hits | artist_id=x, artist_id=y
+            hit,Ada,x,One,,Harbour,2020    | b-side,Ada,y,Two,,Harbour,2020    | artist=Ada | artist_id=x, artist_id=y
+            """)
+    void namesakesAreNotAddedUp(String one, String other, String name, String choices) throws Exception {
+        storeAlbums(one, other);
+
+        for (String path : List.of("/v1/counts?region=US&", "/v1/series?per=1h&region=US&")) {
+            var answer = node.get(path + name);
+            assertThat(answer.status()).isEqualTo(400);
+            assertThat(answer.json().get("detail").asString()).contains("has 2", choices);
+        }
+        assertThat(node.get("/v1/counts?region=US&" + name + "&" + choices.substring(0, choices.indexOf(',')))
+                        .status())
+                .isEqualTo(200);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            hit,Ada,,Hits,,Harbour,2020    | b-side,Bo,,Hits,,Harbour,2020
+            hit,Ada; Bo,,Hits,,Harbour,    | b-side,Bo,,Hits,,Attic,
+            hit,Ada,,Hits,g1,Harbour,2020  | b-side,Bo,,Hits,g1,Attic,2021
+            hit,,,Hits,,,                  | b-side,,,Hits,,,
+            """)
+    void anAlbumOfSeveralArtistsIsOne(String one, String other) throws Exception {
+        storeAlbums(one, other);
+
+        assertThat(cells(node.ask("/v1/counts", "{'keys':[{'album':'Hits','region':'US'}]}"), "track"))
+                .containsExactly("hit", "b-side");
+    }
+
+    @Test
+    void aNameWithAnotherIdIsNotTheOneThatWasAskedFor() throws Exception {
+        storeAlbums("hit,Ada,x,Hits,,Harbour,2020");
+
+        assertThat(names("name=Ada&id=y")).isEmpty();
+        assertThat(names("name=Ada&id=x")).containsExactly("Ada|null|[]");
+        assertThat(names("name=Hits&id=y")).hasSize(1);
+    }
+
+    private void storeAlbums(String... records) throws Exception {
+        String header = "track,artist,artist_id,album,album_id,label,released\n";
+        assertThat(store("", header + String.join("\n", records) + "\n").status())
+                .isEqualTo(200);
     }
 
     @Test
@@ -275,6 +328,16 @@ class CatalogueTest extends WithStagedNode {
         assertThat(node.get("/v1/counts?" + HIT).status()).isEqualTo(503);
         node.post("operator", "/v1/catalogue/remove", "application/json", "{}");
         assertThat(node.get("/v1/counts?" + HIT).json().has("title")).isFalse();
+    }
+
+    @Test
+    void aCatalogueMayDescribeAFieldThatOnlyTheSettingsHaveYet() throws Exception {
+        node.post("operator", "/v1/catalogue/remove", "application/json", "{}");
+        String records = "isrc,artist,released\nGB1,Ada,2020-01-01\n";
+        assertThat(store("?field=isrc", records).refusal()).startsWith("400");
+
+        node.controller.settings = SettingsToml.parse("key = ['isrc', 'region']");
+        assertThat(store("?field=isrc", records).status()).isEqualTo(200);
     }
 
     @Test

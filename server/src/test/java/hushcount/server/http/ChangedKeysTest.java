@@ -196,7 +196,7 @@ class ChangedKeysTest extends WithStagedNode {
 
     @Test
     void aTrackThatAnArtistSharesWithAnotherKeyIsInASumOnce() throws Exception {
-        beginArtistRollupToday("hit,Ada,Low Tide\nother,Ada,Live\nthird,Bo,Low Tide");
+        beginArtistRollupToday("hit,Ada; Bo,Low Tide\nother,Ada,Live\nthird,Bo,Low Tide");
 
         assertSumsAreOfTracks(key("Ada") + "," + LOW_TIDE, "hit", "other", "third");
         assertSumsAreOfTracks(key("Ada") + "," + track("hit"), "hit", "other");

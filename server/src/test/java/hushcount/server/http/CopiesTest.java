@@ -3,7 +3,6 @@ package hushcount.server.http;
 import static hushcount.server.http.StagedController.minute;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import hushcount.fixtures.KnownBug;
 import hushcount.formats.Minutes;
 import hushcount.server.identity.Grant;
 import hushcount.server.identity.Role;
@@ -101,8 +100,10 @@ class CopiesTest extends WithStagedNode {
         record(List.of(Map.of("track", "old", "region", "DE"), Map.of("track", "ahead", "album", "Secret")));
 
         assertThat(conditionsFor("harbour", "")).containsExactly("{'track':'ahead'}");
+        assertThat(conditionsFor("harbour", "?key=region,track")).containsExactly("{'track':'ahead'}");
         assertThat(conditionsFor("harbour", "?key=label,region"))
-                .containsExactly("{'region':'DE'}", "{'track':'ahead'}");
+                .as("a key that no day has")
+                .isEmpty();
         assertThat(conditionsFor("analyst", "")).containsExactly("{'region':'DE','track':'old'}", "{'track':'ahead'}");
         assertThat(conditionsFor("operator", "")).contains("{'album':'Secret','track':'ahead'}");
     }
@@ -117,13 +118,14 @@ class CopiesTest extends WithStagedNode {
     }
 
     @Test
-    @KnownBug(ids = "A3077", shownBy = "an incident of every key")
     void anEmbargoedTracksIncidentMarksNoOtherTrackOfARegionsCopy() throws Exception {
         node.controller.tokens.add(Token.of("germany", Role.ANALYST, "germany")
                 .granted(new Grant(Map.of("region", List.of("DE")), null, null)));
         record(List.of(Map.of("track", "ahead")));
 
-        assertThat(conditionsFor("germany", "")).as("an incident of every key").doesNotContain("{}");
+        assertThat(node.send(node.request("germany", "/v1/incidents")).text())
+                .contains("\"unrecorded\":\"track\"")
+                .doesNotContain("ahead");
     }
 
     /** A copy applies the incidents itself, so they must mark just what the cluster marks for the same token. */

@@ -11,6 +11,7 @@ import hushcount.privacy.DayPlan;
 import hushcount.privacy.Delays;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.RuleVersions;
+import hushcount.privacy.Tallies;
 import hushcount.server.settings.Lateness;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -37,16 +38,30 @@ class DelayedPeriodsTest extends WithStagedNode {
 
     /** Samples so many events a minute in a region. Those from one minute on are held until another. */
     private void feed(String region, long perMinute, int heldFrom, int delivered) {
+        arrive(region, perMinute, heldFrom, delivered);
+        classify(region, perMinute, heldFrom, delivered);
+    }
+
+    private void arrive(String region, long perMinute, int heldFrom, int delivered) {
         for (int own = FIRST; own <= LATEST; own++) {
-            int counted = own >= heldFrom && own < delivered ? delivered : own;
-            int delayClass = Delays.classOf(own, counted);
             for (List<String> group : List.of(List.<String>of(), List.of(region))) {
-                node.counters.burst(counted, perMinute, Delays.sampleKey(group));
-                if (delayClass != Delays.NOT_DELAYED) {
-                    node.counters.burst(counted, perMinute, Delays.classKey(group, delayClass));
-                }
+                sample(own >= heldFrom && own < delivered ? delivered : own, perMinute, group);
             }
         }
+    }
+
+    private void classify(String region, long perMinute, int heldFrom, int delivered) {
+        for (int own = heldFrom; own <= delivered - Delays.SMALLEST_MINUTES; own++) {
+            for (List<String> group : List.of(List.<String>of(), List.of(region))) {
+                node.counters.burst(delivered, perMinute, Delays.classKey(group, Delays.classOf(own, delivered)));
+            }
+        }
+    }
+
+    private void sample(int minute, long events, List<String> group) {
+        node.counters.burst(minute, events, Delays.sampleKey(group));
+        node.counters.burst(
+                minute, events, Tallies.keys(Parameters.DEFAULT, 0, group).getFirst());
     }
 
     private void holdTheUs(String from, String until) {
@@ -94,7 +109,7 @@ class DelayedPeriodsTest extends WithStagedNode {
         int own = minute("2026-03-06T00:05:00Z");
         int counted = minute("2026-03-06T04:50:00Z");
         for (List<String> group : List.of(List.<String>of(), List.of(US))) {
-            node.counters.burst(counted, 60_000, Delays.sampleKey(group));
+            sample(counted, 60_000, group);
             node.counters.burst(counted, 60_000, Delays.classKey(group, Delays.classOf(own, counted)));
         }
         String quarter = "/v1/series?per=15m&from=2026-03-06T00:00:00Z&to=2026-03-06T00:14:00Z&track=hit";
@@ -171,8 +186,9 @@ class DelayedPeriodsTest extends WithStagedNode {
         node.counters.surge(minute("2026-03-06T02:00:00Z"), 1000, "hit", "DE");
         String question =
                 "{'minute':'2026-03-06T02:59:00Z','since':'1h','keys':[{'track':'hit','region':'US'},{'track':'hit','region':'DE'}]}";
+        arrive(US, 20_000, minute("2026-03-06T01:15:00Z"), minute("2026-03-06T02:05:00Z"));
         JsonNode onTime = node.ask("/v1/movers", question).json().at("/rows/0");
-        holdTheUs("2026-03-06T01:15:00Z", "2026-03-06T02:05:00Z");
+        classify(US, 20_000, minute("2026-03-06T01:15:00Z"), minute("2026-03-06T02:05:00Z"));
         List<JsonNode> rows = node.ask("/v1/movers", question)
                 .json()
                 .required("rows")

@@ -2,6 +2,7 @@ package hushcount.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.fixtures.KnownBug;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
@@ -129,6 +130,62 @@ class EmbargoFailsShutTest extends WithStagedNode {
                     .isEqualTo(200);
             assertThat(shown()).doesNotContain("Secret");
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "2026-03-07",
+                "2026-04-01T05:00:00Z",
+                "2026/4/1",
+                "1.4.2026",
+                "04/01/2026",
+                "4/1/26",
+                "2026-04",
+                "01-Apr-2026",
+                "9999-12-31"
+            })
+    void aComingDateUnderAnyNameIsRefusedWhereThereIsNoReleased(String date) throws Exception {
+        node.post("operator", "/v1/catalogue/remove", "application/json", "");
+        String json = "{\"track\":\"new\",\"title\":\"Secret\",%s}";
+
+        assertThat(send("", "track,title,rel_date|old,Out,2020-01-01|new,Secret," + date)
+                        .refusal())
+                .contains("--field 'released=rel_date'");
+        assertThat(send("", json.formatted("\"Release\":\"" + date + "\"")).refusal())
+                .contains("--field 'released=Release'");
+        assertThat(send("", json.formatted("\"meta\":{\"out\":\"" + date + "\"}"))
+                        .refusal())
+                .contains("--field 'released=meta.out'");
+        assertThat(send("", "track,title,updated|old," + date + ",2026-03-06T09:00Z")
+                        .status())
+                .isEqualTo(200);
+        assertThat(send("", "track,released,licensed_until|old,," + date).status())
+                .isEqualTo(200);
+    }
+
+    @Test
+    @KnownBug(ids = "S2907", shownBy = "what analysts see")
+    void aForgottenDateInAFirstCatalogueShowsNothing() throws Exception {
+        node.post("operator", "/v1/catalogue/remove", "application/json", "");
+        send("", "track,title,released|old,Old,1999|new,Secret,");
+
+        assertThat(shown()).as("what analysts see").doesNotContain("Secret");
+    }
+
+    @ParameterizedTest
+    @KnownBug(ids = "S3528", shownBy = "what analysts see")
+    @ValueSource(
+            strings = {
+                "rel_date|new,Secret,20260401",
+                "rel_date|new,Secret,2026-03-06T23:59Z",
+                "released,rel_date|new,Secret,,2026-04-01"
+            })
+    void norIsOneThatCouldBeAnotherKindOfValue(String file) throws Exception {
+        node.post("operator", "/v1/catalogue/remove", "application/json", "");
+        send("", "track,title," + file);
+
+        assertThat(shown()).as("what analysts see").doesNotContain("Secret");
     }
 
     @Test

@@ -112,6 +112,15 @@ class HealthTest extends WithStagedNode {
         assertThat(node.get("/readyz").status()).isEqualTo(200);
     }
 
+    @Test
+    void aNodeWithAStoppedLedgerIsReadyOnlyIfNoPeerIsSound() throws Exception {
+        node.hasStoppedLedger = true;
+        node.impairments = Set.of(Impairment.LEDGER_COPY);
+        assertThat(node.get("/readyz").status()).isEqualTo(503);
+        node.impairments = Set.of();
+        assertThat(node.get("/readyz").status()).isEqualTo(200);
+    }
+
     private StagedNode.Answer ask(String token, String path) throws Exception {
         return node.send(node.request(token, path));
     }

@@ -9,7 +9,6 @@ import hushcount.server.control.release.Calendar;
 import hushcount.server.control.state.ControllerState;
 import hushcount.server.identity.NodeAddress;
 import hushcount.server.identity.Role;
-import hushcount.server.view.Level;
 import hushcount.server.view.Progress;
 import hushcount.server.view.Roster;
 import hushcount.wire.Greeting;
@@ -62,8 +61,6 @@ class OtherNodesTest {
         assertThat(OtherNodes.runOfRoute(halted.view(), "proxy:443")).contains(Greeting.HALTED);
         assertThat(OtherNodes.runOfRoute(trial.view(), "proxy:443")).contains(runOf(trial));
         assertThat(OtherNodes.runOfRoute(trial.view(), "host-n1:7700")).isEmpty();
-        ControllerState upgrading = live.withNext(live.topology().roster().with(Level.at(5)));
-        assertThat(OtherNodes.runOfRoute(upgrading.view(), "proxy:443")).isEmpty();
     }
 
     private static String runOf(ControllerState state) {

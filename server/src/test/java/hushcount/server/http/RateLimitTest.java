@@ -4,6 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.env.Environment;
 import hushcount.formats.Minutes;
+import hushcount.privacy.Caps;
+import hushcount.privacy.Estimation;
+import hushcount.privacy.Lookups;
+import hushcount.privacy.Parameters;
 import hushcount.server.identity.Grant;
 import hushcount.server.identity.Role;
 import hushcount.server.identity.Token;
@@ -41,6 +45,21 @@ class RateLimitTest extends WithStagedNode {
 
     @Test
     void everyKindOfLookUpCountsItsKeys() {
+        assertThat(keysOfEachKindOfLookUp()).containsExactly(1, 1, 2, 2, 2);
+    }
+
+    @Test
+    void aKeyThatIsReadWithItsRefusedListenersIsChargedForThemToo() throws Exception {
+        List<String> key = List.of("track");
+        restart(
+                Parameters.of(2, 1e-9, Lookups.ANY, Caps.DEFAULT, key, List.of())
+                        .withEstimation(Estimation.withDefaults(null, null, key)),
+                true);
+
+        assertThat(keysOfEachKindOfLookUp()).containsExactly(2, 2, 3, 3, 3);
+    }
+
+    private List<Integer> keysOfEachKindOfLookUp() {
         List<Exposure> counted = new ArrayList<>();
         Room room = new Room() {
             @Override
@@ -71,7 +90,7 @@ class RateLimitTest extends WithStagedNode {
         lookUps.series(timeline, two, false);
         lookUps.movers(hour.shiftedBack(60, releases), hour, two);
 
-        assertThat(counted).extracting(Exposure::keys).containsExactly(1, 1, 2, 2, 2);
         assertThat(counted).allMatch(exposure -> exposure.days().contains(Minutes.day(release.minute())));
+        return counted.stream().map(Exposure::keys).toList();
     }
 }

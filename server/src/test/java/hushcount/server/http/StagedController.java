@@ -14,6 +14,7 @@ import hushcount.server.admin.Ticket;
 import hushcount.server.identity.NodeAddress;
 import hushcount.server.identity.Token;
 import hushcount.server.settings.Lateness;
+import hushcount.server.settings.Settings;
 import hushcount.server.tls.OwnersProof;
 import hushcount.server.view.Day;
 import hushcount.server.view.Incident;
@@ -57,6 +58,7 @@ final class StagedController extends StagedViews implements ControllerClient {
     volatile int firstOfSchedule = FIRST;
     volatile int firstOfOrigin = FIRST;
     volatile int firstRetainedDay;
+    volatile Settings settings = Settings.DEFAULT;
     volatile List<Integer> unrecordedDays = List.of();
     volatile long lastRescue;
 
@@ -133,7 +135,9 @@ final class StagedController extends StagedViews implements ControllerClient {
                         null,
                         null,
                         incidents,
-                        null),
+                        null,
+                        List.of(),
+                        0),
                 new Progress(
                         published < FIRST ? null : new Publication(published, List.of()),
                         published + 1,
@@ -177,7 +181,11 @@ final class StagedController extends StagedViews implements ControllerClient {
     public CompletableFuture<JsonNode> admin(String operator, AdminRequest request, Ticket ticket) {
         requests.add(request);
         lastTicket = ticket;
-        return CompletableFuture.completedFuture(Json.MAPPER.createObjectNode().put("by", operator));
+        var answer = Json.MAPPER.createObjectNode().put("by", operator);
+        return CompletableFuture.completedFuture(
+                request instanceof AdminRequest.ShowConfig
+                        ? answer.set("settings", Json.MAPPER.valueToTree(settings))
+                        : answer);
     }
 
     @Override

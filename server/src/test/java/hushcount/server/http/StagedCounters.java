@@ -111,7 +111,8 @@ final class StagedCounters implements CounterReader {
                 .values()) {
             extra += events;
         }
-        long perMinute = playsAMinute.getOrDefault(key, isCountedTally(key) ? TALLIED_A_MINUTE : 0);
+        long perMinute =
+                playsAMinute.getOrDefault(key, isCountedTally(key) && !bursts.containsKey(key) ? TALLIED_A_MINUTE : 0);
         return publisher.publish(key, 0, key.length, ofDay, perMinute * (ofDay + 1) + extra);
     }
 

@@ -15,6 +15,7 @@ import hushcount.server.identity.NodeDirectory;
 import hushcount.server.identity.Role;
 import hushcount.server.identity.Token;
 import hushcount.server.ingest.IngestService;
+import hushcount.server.ingest.ReceiptDesk;
 import hushcount.server.node.ProducerPort;
 import hushcount.server.peer.PeerNetwork;
 import hushcount.server.peer.Peers;
@@ -92,6 +93,7 @@ final class StagedNode implements AutoCloseable {
     final List<Long> awaitedTimes = new CopyOnWriteArrayList<>();
     final List<String> problems = new CopyOnWriteArrayList<>();
     volatile Set<Impairment> impairments = Set.of();
+    volatile boolean hasStoppedLedger;
     final NodeAddress address;
     final String url;
     final HttpClient client;
@@ -136,6 +138,15 @@ final class StagedNode implements AutoCloseable {
                 controller,
                 new FalliblePeers(),
                 this::judge,
+                _ -> CompletableFuture.completedFuture(new byte[0]),
+                new ReceiptDesk(
+                        Environment.SYSTEM.secureRandom(),
+                        config.genesis(),
+                        controller,
+                        peers,
+                        new ReceiptDesk.Ledgers(List::of, _ -> new CompletableFuture<>()),
+                        new ReceiptDesk.Controller(controller::freshView, _ -> new CompletableFuture<>()),
+                        registry),
                 registry);
         producers = new ProducerPort(config, address.host(), tls, ingest);
         api = new HttpApi(
@@ -174,6 +185,11 @@ final class StagedNode implements AutoCloseable {
         @Override
         public CompletableFuture<Set<Impairment>> impairmentsToDeclare() {
             return CompletableFuture.completedFuture(impairments);
+        }
+
+        @Override
+        public boolean hasStoppedLedger() {
+            return hasStoppedLedger;
         }
 
         @Override

@@ -56,7 +56,7 @@ class CellDoorTest {
     }
 
     private CellDoor node(String id) {
-        return new CellDoor(Environment.SYSTEM, network.join(id), request -> judge(id, request));
+        return new CellDoor(Environment.SYSTEM, network.join(id), request -> judge(id, request), List::of);
     }
 
     private CompletableFuture<byte[]> judge(String node, byte[] request) {

@@ -3,7 +3,6 @@ package hushcount.server.ingest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.env.Environment;
-import hushcount.fixtures.KnownBug;
 import hushcount.formats.Minutes;
 import hushcount.rpc.RpcHandler;
 import hushcount.server.identity.Genesis;
@@ -171,26 +170,6 @@ class VerdictTotalsTest extends StagedViews {
         assertThat(lossesAfterAStart()).hasSize(moved ? 0 : 1).allMatch(loss -> loss.contains("put back"));
     }
 
-    /** As from an image of the whole disk, which does not halt the cluster. */
-    @Test
-    @KnownBug(ids = "A54", shownBy = "the losses of totals that shrank")
-    void aWholeFolderThatWasPutBackIsALossInAClusterOfOne() throws IOException {
-        start().close();
-        List<Path> files = List.of(folder.resolve("started"), folder.resolve("ingest/losses"));
-        List<byte[]> old = List.of(Files.readAllBytes(files.get(0)), Files.readAllBytes(files.get(1)));
-        try (VerdictTotals totals = start()) {
-            totals.add(TODAY, VerdictsBySource.of("fleet", List.of(new Verdicts(1))));
-        }
-        Files.delete(folder.resolve("ingest").resolve(Minutes.formatDay(TODAY)));
-        Files.write(files.get(0), old.get(0));
-        Files.write(files.get(1), old.get(1));
-        try (VerdictTotals totals = start()) {
-            assertThat(totals.of(TODAY).join().losses())
-                    .as("the losses of totals that shrank")
-                    .isNotEmpty();
-        }
-    }
-
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aRunThatCouldSaveNothingIsALoss(boolean markFailsToo) throws IOException {
@@ -213,6 +192,19 @@ class VerdictTotalsTest extends StagedViews {
             }
 
             assertThat(lossesAfterAStartOfN2()).anyMatch(loss -> loss.contains("could save nothing"));
+        }
+    }
+
+    @Test
+    void aRunMayGiveNoVerdictUntilItsStartIsOnRecord() throws IOException {
+        Path losses = Files.createDirectories(folder.resolve("ingest")).resolve("losses");
+        Path obstacle = Files.createDirectories(draftOf(losses).resolve("obstacle"));
+        Files.createSymbolicLink(folder.resolve("started"), folder.resolve("nowhere/started"));
+        try (VerdictTotals totals = start()) {
+            assertThat(totals.hasLeftATrace()).isFalse();
+            Directories.deleteTree(obstacle.getParent());
+            totals.saveNow().join();
+            assertThat(totals.hasLeftATrace()).isTrue();
         }
     }
 

@@ -23,6 +23,14 @@ class CapacityTest {
     }
 
     @Test
+    void soDoSlotsThatAreFarOver() {
+        long farOver = 2 * JUST_OVER;
+
+        assertThat(new Capacity(Environment.SYSTEM, DiskGuard.none(), () -> farOver, () -> farOver).hasMemory())
+                .isTrue();
+    }
+
+    @Test
     void aDiskThatHoversAtItsReserveIsSteadyOnlyAMinuteAfterItWasLastFull() {
         var clock = new ManualClock();
         var env = (Environment) Proxy.newProxyInstance(

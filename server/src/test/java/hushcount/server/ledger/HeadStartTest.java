@@ -8,9 +8,11 @@ import hushcount.env.Environment;
 import hushcount.formats.Minutes;
 import hushcount.server.ledger.Fixtures.Event;
 import hushcount.server.raft.RaftHost;
+import hushcount.server.raft.Replica;
 import hushcount.server.raft.host.RatisHost;
 import hushcount.server.raft.host.TestGroup;
 import hushcount.server.raft.link.GroupLink;
+import hushcount.server.store.Directories;
 import hushcount.server.view.LedgerShard;
 import hushcount.server.view.Placement;
 import hushcount.server.view.StagedViews;
@@ -19,12 +21,14 @@ import hushcount.wire.HashRange;
 import hushcount.wire.Verdict;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -40,6 +44,7 @@ class HeadStartTest {
 
     private final LateViews late = new LateViews();
     private BareLedgers ledgers;
+    private volatile Replica replicaOfA;
 
     private static final class LateViews extends StagedViews {
         void arrive(View first) {
@@ -59,6 +64,10 @@ class HeadStartTest {
                 List.of("a", "b", "c"));
         assertThat(ledgers.send(1, EVENT).verdict(0)).isIn(Verdict.COUNTED, Verdict.DUPLICATE);
         until(() -> Files.exists(root.resolve("a/ledger/leads")) && isReady());
+        until(() -> {
+            replicaOfA.snapshotSoon();
+            return hasListenersInASnapshot(root.resolve("a/raft"));
+        });
         ledgers.stop("a");
         given.clear();
 
@@ -95,6 +104,33 @@ class HeadStartTest {
         assertThat(given.get("loadAhead").isLoaded()).isFalse();
     }
 
+    @Test
+    void aCopyWhoseListenersAreDueForErasureIsDroppedAtOnce() throws IOException {
+        // This stands in for a's own head start, whose horizon only a wait until midnight would move.
+        UpgradingMachine loaded = (UpgradingMachine) given.get("loadAhead");
+        RaftHost idle = (RaftHost) Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {RaftHost.class},
+                (_, method, _) -> method.getName().equals("storedGroups") ? Set.of(1L) : null);
+        var headStart = new HeadStart(
+                Environment.SYSTEM, "a", idle, ledgers.directoryOf("a").resolve("ledger"));
+        headStart.begin(1L << 30, (_, _) -> loaded);
+
+        headStart.goOn(Minutes.day(NOON) + 1);
+
+        assertThat(loaded.isLoaded()).isFalse();
+    }
+
+    private static boolean hasListenersInASnapshot(Path raft) {
+        try {
+            return Directories.filesUnder(raft).stream()
+                    .anyMatch(file -> file.toString().endsWith(".run")
+                            && Files.exists(file.getParent().resolveSibling(".label")));
+        } catch (IOException | UncheckedIOException changedMeanwhile) {
+            return false;
+        }
+    }
+
     private boolean isReady() {
         return ledgers.copy("a", 1).filter(copy -> copy.ready()).isPresent();
     }
@@ -105,7 +141,11 @@ class HeadStartTest {
                     if (arguments != null && arguments[arguments.length - 1] instanceof LedgerMachine machine) {
                         given.put(method.getName(), machine);
                     }
-                    return method.invoke(host, arguments);
+                    Object result = method.invoke(host, arguments);
+                    if (result instanceof Replica opened) {
+                        replicaOfA = opened;
+                    }
+                    return result;
                 });
     }
 }

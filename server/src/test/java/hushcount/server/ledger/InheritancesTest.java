@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 
 class InheritancesTest implements Clock {
     private static final int CHILD = 2;
+    private static final int DAY = 20_000;
     private static final byte[] SEED = {1, 2};
 
     private final Inheritances inheritances = new Inheritances(this);
@@ -20,7 +21,8 @@ class InheritancesTest implements Clock {
     @BeforeEach
     void split() {
         inheritances.leave(
-                CHILD, new Inheritance(SEED, OpenRuns.NONE, CompletableFuture.completedFuture(new SplitSlots()), 0));
+                CHILD,
+                new Inheritance(SEED, OpenRuns.NONE, CompletableFuture.completedFuture(new SplitSlots()), 0, DAY));
     }
 
     @Test
@@ -39,11 +41,17 @@ class InheritancesTest implements Clock {
     @Test
     void slotsAreNotKeptForAChildThatDoesNotCome() {
         nowNanos = Inheritances.UNCLAIMED_FOR.toNanos();
-        inheritances.discardUnclaimed();
+        inheritances.discardUnclaimed(DAY);
         assertThat(inheritances.areLeftFor(CHILD)).isTrue();
 
         nowNanos++;
-        inheritances.discardUnclaimed();
+        inheritances.discardUnclaimed(DAY);
+        assertThat(inheritances.areLeftFor(CHILD)).isFalse();
+    }
+
+    @Test
+    void slotsGoAtOnceWhenTheirDayIsErased() {
+        inheritances.discardUnclaimed(DAY + 1);
         assertThat(inheritances.areLeftFor(CHILD)).isFalse();
     }
 

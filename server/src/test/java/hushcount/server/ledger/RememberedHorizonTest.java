@@ -4,9 +4,9 @@ import static hushcount.server.ledger.Fixtures.DAY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.env.Clock;
-import hushcount.fixtures.KnownBug;
 import hushcount.formats.Minutes;
 import hushcount.server.raft.host.DamageTest;
+import hushcount.server.view.ClusterClock;
 import hushcount.server.view.View;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -28,6 +28,7 @@ class RememberedHorizonTest implements Clock {
     private long steadyMillis = 123_456;
     private long wallMillis = DUE - Duration.ofMinutes(10).toMillis();
     private OptionalLong agreed = OptionalLong.of(wallMillis);
+    private boolean isClockSet;
     private RememberedHorizon horizon;
 
     @BeforeEach
@@ -65,11 +66,18 @@ class RememberedHorizonTest implements Clock {
     }
 
     @Test
-    @KnownBug(ids = "N14", shownBy = "the first day that is kept after nine days down")
-    void aloneItAlsoEndsADayThatPassedWhileItWasDown() {
+    void aloneItAlsoEndsADayThatPassedWhileItWasDownIfItsClockIsSet() {
+        isClockSet = true;
+        runFor(Horizon.WAIT_FOR_OTHER_CLOCKS.toMillis() - 1);
+        steadyMillis += 1;
         assertThat(firstKeptDay())
                 .as("the first day that is kept after nine days down")
                 .isGreaterThan(DAY);
+    }
+
+    @Test
+    void aClockThatWasNeverSetEndsNoDayEarly() {
+        runFor(Horizon.WAIT_FOR_OTHER_CLOCKS.toMillis() + Minutes.MILLIS);
     }
 
     @Test
@@ -90,11 +98,23 @@ class RememberedHorizonTest implements Clock {
 
     private void restart() {
         steadyMillis = 7;
-        horizon = new RememberedHorizon(this, nodes -> nodes.equals(MEMBERS) ? agreed : OptionalLong.empty(), root);
+        horizon = new RememberedHorizon(this, new Peers(), root);
     }
 
     private int firstKeptDay() {
         return horizon.firstKeptDay(null, List.of());
+    }
+
+    private final class Peers implements ClusterClock {
+        @Override
+        public OptionalLong agreedMillis(List<String> nodes) {
+            return nodes.equals(MEMBERS) ? agreed : OptionalLong.empty();
+        }
+
+        @Override
+        public boolean isOwnClockSet() {
+            return isClockSet;
+        }
     }
 
     @Override

@@ -42,7 +42,7 @@ class SlotMemoryTest {
     }
 
     @Test
-    void leadersThatDoNotFitGetAllThereIsAndOnlyTheLastTakesTurns() {
+    void leadersThatDoNotFitGetAllThereIsAndOnlyTheLastGoesShort() {
         long[] allowances = SlotMemory.divide(3 * GB / 2, GB, List.of(WARM, LEADER, LEADER));
 
         assertThat(allowances[0]).isZero();
@@ -52,11 +52,10 @@ class SlotMemoryTest {
     }
 
     @Test
-    void theSlotThatEachStarvedLeaderOpensIsWithinTheBudget() {
+    void theExcerptsThatEachStarvedLeaderReadsAreWithinTheBudget() {
         long[] allowances = SlotMemory.divide(2 * GB, GB, Collections.nCopies(17, LEADER));
 
-        assertThat(LongStream.of(allowances).min().orElseThrow())
-                .isGreaterThan(LedgerLimits.DEFAULT.files().slotBytes());
+        assertThat(LongStream.of(allowances).min().orElseThrow()).isPositive();
         assertThat(LongStream.of(allowances).sum()).isEqualTo(2 * GB);
     }
 

@@ -14,6 +14,7 @@ import hushcount.server.store.DiskGuard;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -53,6 +54,18 @@ class SnapshotReserveTest {
         assertThat(room.claim(2, 200, 0)).isFalse();
         room.release(1);
         assertThat(room.claim(2, 200, 0)).isTrue();
+    }
+
+    @Test
+    void theWrittenPartOfASnapshotDoesNotCountTwice() {
+        var freeBytes = new AtomicLong(1000);
+        var room = new DiskGuard(freeBytes::get, 0);
+        assertThat(room.claim(1, 800, 0)).isTrue();
+
+        freeBytes.addAndGet(-700);
+        room.noteWritten(1, 700);
+
+        assertThat(room.unclaimedAboveFloorBytes()).isEqualTo(200);
     }
 
     @Test

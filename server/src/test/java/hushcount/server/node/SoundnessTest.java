@@ -2,7 +2,6 @@ package hushcount.server.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import hushcount.fixtures.KnownBug;
 import hushcount.formats.Json;
 import hushcount.server.admin.NodeReport;
 import hushcount.server.control.PaperCluster;
@@ -66,12 +65,25 @@ class SoundnessTest {
     }
 
     @Test
-    @KnownBug(ids = "H540", shownBy = "the unready nodes of a ring")
     void someNodeStaysReadyInARingOfOneWayCuts() {
         Map<String, String> ring = Map.of("n1", "n2", "n2", "n3", "n3", "n1");
         assertThat(unready(new PaperCluster(3, 0), (from, to) -> to.equals(ring.get(from))))
                 .as("the unready nodes of a ring")
-                .hasSizeLessThan(3);
+                .containsExactly("n2", "n3");
+    }
+
+    @Test
+    void noCutsMakeAllOfThreeNodesUnreadyWhileEachCanCallAnother() {
+        List<String> nodes = List.of("n1", "n2", "n3");
+        // A digit for each node names the one that it cannot call, or itself for none.
+        for (int cuts = 0; cuts < 27; cuts++) {
+            String digits = Integer.toString(27 + cuts, 3).substring(1);
+            assertThat(unready(
+                            new PaperCluster(3, 0),
+                            (from, to) -> digits.charAt(nodes.indexOf(from)) - '0' == nodes.indexOf(to)))
+                    .as(digits)
+                    .hasSizeLessThan(3);
+        }
     }
 
     private static BiPredicate<String, String> apart(String... nodes) {

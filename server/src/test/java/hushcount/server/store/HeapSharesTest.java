@@ -2,43 +2,29 @@ package hushcount.server.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import hushcount.fixtures.KnownBug;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HeapSharesTest {
-    private static final HeapShares HEAP = new HeapShares(1 << 30);
+    /** The first is what Java reports on a node of 4 GiB. {@link LruCacheTest} shows that the readers' caches give way. */
+    @ParameterizedTest
+    @ValueSource(longs = {928L << 20, 4L << 30, 30L << 30})
+    void everyQueueAndEveryRequestCanBeAtItsLimitAtOnce(long heapBytes) {
+        var heap = new HeapShares(heapBytes);
 
-    @Test
-    void everyQueueOnTheBinaryEventsWayCanBeFullAtOnce() {
-        assertThat(ofEvents()).isLessThan(HEAP.heap());
-    }
+        long sum = 2 * heap.port()
+                + heap.heldBackEntries()
+                + heap.cachedEntries()
+                + Math.max(heap.unwrittenEffects(), heap.olderLedgersUndo())
+                + heap.effectsForOpenings()
+                + heap.entriesToReplay()
+                + heap.rowsAhead()
+                + heap.uncountedRows()
+                + heap.relayedRows()
+                + heap.cachedRows()
+                + heap.unwrittenJournal()
+                + heap.allHttpRequests();
 
-    @Test
-    @KnownBug(ids = "H95", shownBy = "with HTTP and the readers' caches")
-    void allSharesAddUpToLessThanTheHeap() {
-        long ofHttp = 2 * HEAP.largeHttpLane() + HEAP.streamsLane() + 2 * HEAP.smallHttpLane();
-        long ofCaches = HEAP.cachedReleases()
-                + 2 * HEAP.cachedSpanTotals()
-                + HEAP.cachedCharts()
-                + HEAP.cachedLookUps()
-                + HEAP.cachedFieldValues()
-                + HEAP.cachedAnswers();
-        assertThat(ofEvents() + ofHttp + ofCaches)
-                .as("with HTTP and the readers' caches")
-                .isLessThan(HEAP.heap());
-    }
-
-    private static long ofEvents() {
-        return 2 * HEAP.port()
-                + HEAP.heldBackEntries()
-                + HEAP.cachedEntries()
-                + Math.max(HEAP.unwrittenEffects(), HEAP.olderLedgersUndo())
-                + HEAP.effectsForOpenings()
-                + HEAP.entriesToReplay()
-                + HEAP.rowsAhead()
-                + HEAP.uncountedRows()
-                + HEAP.relayedRows()
-                + HEAP.cachedRows()
-                + HEAP.unwrittenJournal();
+        assertThat(sum).isLessThan(heapBytes);
     }
 }

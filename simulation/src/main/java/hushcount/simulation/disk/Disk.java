@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +15,7 @@ import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -123,6 +125,20 @@ public final class Disk {
     public void replace(String name, @Nullable Image image) {
         journal.clear();
         apply(new Naming(root, name, image == null ? null : copy(image.root)));
+        recount();
+    }
+
+    /** The whole disk block by block, as a hypervisor takes it. Unlike in a copy, each file keeps its identity. */
+    public Image wholeImage() {
+        return new Image(cloned(root, new IdentityHashMap<>()));
+    }
+
+    /** No process may be running, and an image serves once. */
+    public void putBack(Image whole) {
+        journal.clear();
+        dirty.clear();
+        root.entries.clear();
+        root.entries.putAll(((Inode.Directory) whole.root).entries);
         recount();
     }
 
@@ -277,12 +293,20 @@ public final class Disk {
         }
     }
 
+    private static Inode cloned(Inode root, IdentityHashMap<FileContent, FileContent> clones) {
+        return copy(root, file -> clones.computeIfAbsent(file, _ -> file.copy(file.number)));
+    }
+
     private Inode copy(Inode inode) {
+        return copy(inode, file -> file.copy(++files));
+    }
+
+    private static Inode copy(Inode inode, UnaryOperator<FileContent> copier) {
         return switch (inode) {
-            case FileContent file -> file.copy(++files);
+            case FileContent file -> copier.apply(file);
             case Inode.Directory directory -> {
                 Inode.Directory copy = new Inode.Directory();
-                directory.entries.forEach((name, entry) -> copy.entries.put(name, copy(entry)));
+                directory.entries.forEach((name, entry) -> copy.entries.put(name, copy(entry, copier)));
                 yield copy;
             }
         };

@@ -38,6 +38,30 @@ class CopiedFilesTest {
         });
     }
 
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void soDoesMovedDataWithItsNote(int seed) {
+        OnDisk.run(seed, disk -> {
+            Path root = disk.mount();
+            Path original = Directories.create(root.resolve("original"));
+            CopiedFiles.noteSettled(original);
+            NodeDirectory moved = new NodeDirectory(Directories.create(root.resolve("n1")));
+            Files.writeString(
+                    Files.createDirectories(moved.data().resolve("raft/0")).resolve("snapshot"), "copied");
+            for (Path note : Directories.list(original)) {
+                Files.write(moved.data().resolve(note.getFileName().toString()), Files.readAllBytes(note));
+            }
+            assertThat(Directories.list(moved.data())).hasSize(2);
+
+            CopiedFiles.sync(moved);
+            disk.losePower();
+
+            assertThat(Files.readString(disk.mount().resolve("n1/data/raft/0/snapshot")))
+                    .isEqualTo("copied");
+            return true;
+        });
+    }
+
     private static List<Path> copiedFiles(NodeDirectory directory) {
         return List.of(
                 directory.config(),

@@ -2,6 +2,8 @@ package hushcount.simulation.shuffle;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import hushcount.env.Environment;
+import hushcount.fixtures.KnownBug;
 import hushcount.rpc.RpcHandler;
 import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
@@ -9,8 +11,11 @@ import hushcount.simulation.shuffle.ShuffleCluster.Shape;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -126,14 +131,58 @@ class ShuffleTest {
         });
     }
 
+    /** Late rows are asked of all three copies, so each is sent about three times. */
+    @ParameterizedTest
+    @CsvSource({"18, 4000", "6, 2000"})
+    void slowNodesSendNoRowOverAndOverAfterARestartOfAll(int cellSize, int bytesAMilli) {
+        assertThat(bytesSentByATripleAfterARestart(cellSize, bytesAMilli))
+                .isLessThan(4 * bytesSentByATripleAfterARestart(cellSize, 100_000));
+    }
+
+    @Test
+    @KnownBug(ids = "H3253", shownBy = "the bytes that three slow copies send")
+    void threeSlowCopiesShareTheWorkOfARecount() {
+        assertThat(bytesSentByATripleAfterARestart(CELL, 2000))
+                .as("the bytes that three slow copies send")
+                .isLessThan(2 * bytesSentByATripleAfterARestart(CELL, 100_000));
+    }
+
     @Test
     void rowsThatARelayChangesAreFetchedAnotherWay() {
         run(CELL, cluster -> {
             cluster.fail("n7", true);
-            cluster.start("n7", SpoilingRelay::new);
+            cluster.start("n7", peers -> new Tapped(peers, PeerMethod.RELAYED_ROWS, ShuffleTest::raiseLastCount));
             cluster.runUntil(65);
             assertThat(cluster.lagSeconds(0)).isLessThan(0.5);
             assertThat(cluster.logged).isNotEmpty().allMatch(line -> line.contains("on their way through n7"));
+        });
+    }
+
+    private static long bytesSentByATripleAfterARestart(int cellSize, int bytesAMilli) {
+        return ShuffleCluster.run(new Shape(NODES, cellSize, RATE), cluster -> {
+            AtomicLong sentBytes = new AtomicLong();
+            cluster.runUntil(160);
+            List.copyOf(cluster.nodes.keySet()).forEach(node -> cluster.fail(node, true));
+            for (int node = 0; node < NODES; node++) {
+                String name = Layout.name(node);
+                AtomicLong freeAtNanos = new AtomicLong(Long.MIN_VALUE);
+                Function<byte[], CompletableFuture<byte[]>> oneByOne = rows -> {
+                    Environment env = Objects.requireNonNull(cluster.nodes.get(name)).process;
+                    sentBytes.addAndGet(rows.length);
+                    freeAtNanos.set(
+                            Math.max(freeAtNanos.get(), env.nanoTime()) + rows.length * 1_000_000L / bytesAMilli);
+                    var sent = new CompletableFuture<byte[]>();
+                    env.schedule(Duration.ofNanos(freeAtNanos.get() - env.nanoTime()), () -> sent.complete(rows));
+                    return sent;
+                };
+                cluster.start(
+                        name,
+                        node < 3 ? peers -> new Tapped(peers, PeerMethod.ROWS, oneByOne) : UnaryOperator.identity());
+                cluster.runUntil(161 + node);
+            }
+            cluster.runUntil(245);
+            assertThat(cluster.lagSeconds(3)).isLessThan(1);
+            return sentBytes.get();
         });
     }
 
@@ -144,8 +193,16 @@ class ShuffleTest {
         });
     }
 
-    /** Raises the count of the last row that it passes on. */
-    private record SpoilingRelay(Peers peers) implements Peers {
+    private static CompletableFuture<byte[]> raiseLastCount(byte[] delivery) {
+        if (delivery[delivery.length - 1] == 1) {
+            delivery[delivery.length - 1] = 2;
+        }
+        return CompletableFuture.completedFuture(delivery);
+    }
+
+    /** Its answers of one method pass through the tap. */
+    private record Tapped(Peers peers, int tappedMethod, Function<byte[], CompletableFuture<byte[]>> tap)
+            implements Peers {
         @Override
         public String self() {
             return peers.self();
@@ -158,13 +215,8 @@ class ShuffleTest {
 
         @Override
         public void register(int method, RpcHandler handler) {
-            RpcHandler spoiling = request -> handler.handle(request).thenApply(delivery -> {
-                if (delivery[delivery.length - 1] == 1) {
-                    delivery[delivery.length - 1] = 2;
-                }
-                return delivery;
-            });
-            peers.register(method, method == PeerMethod.RELAYED_ROWS ? spoiling : handler);
+            RpcHandler tapped = request -> handler.handle(request).thenCompose(tap);
+            peers.register(method, method == tappedMethod ? tapped : handler);
         }
     }
 }

@@ -1,5 +1,8 @@
 package hushcount.bench.flink;
 
+import hushcount.generator.load.Tally;
+import hushcount.bench.speed.CountCheck;
+import java.time.temporal.ChronoUnit;
 import hushcount.bench.Processes;
 import hushcount.bench.speed.FlinkOrder;
 import hushcount.bench.speed.LagWatch;
@@ -123,6 +126,9 @@ public final class ConnectorTrial {
                 throw new Failure("of %,d events the cluster counted %,d and took %,d for duplicates"
                         .formatted(produced, counted, duplicates));
             }
+            if (counted < produced) {
+                requirePublished(cluster, driver.tally(), begin);
+            }
             // The producer may be seconds ahead of what the measured minutes have paid for.
             long judged = doneAtEnd.join() - doneAtStart.join();
             window.figures()
@@ -134,6 +140,19 @@ public final class ConnectorTrial {
                     .put("max_lag_s", Collections.max(lags.seconds()))
                     .print();
         }
+    }
+
+    /** Only the published counts tell a lost answer's duplicate from a false one. The topic's tally knows no counted minutes. */
+    private static void requirePublished(LocalCluster cluster, List<Tally.Row> tally, Instant begin) {
+        Instant last = Instant.now().truncatedTo(ChronoUnit.MINUTES);
+        if (last.truncatedTo(ChronoUnit.DAYS).isAfter(begin)) {
+            throw new Failure("duplicates cannot be checked in a trial that passes midnight UTC");
+        }
+        cluster.awaitPublished(last);
+        List<Tally.Row> byThen = tally.stream()
+                .map(row -> new Tally.Row(last, row.track(), row.region(), row.count()))
+                .toList();
+        CountCheck.run(cluster.api(Role.ANALYST), byThen, List.of(last));
     }
 
     private static CompletableFuture<Long> committedAfter(Duration wait, KafkaFeed topic) {

@@ -42,8 +42,12 @@ record IncidentCopy(Database database, Layout layout, Source source) {
     private Incident read(JsonNode incident) {
         List<@Nullable String> values = new ArrayList<>();
         JsonNode where = incident.required("where");
-        layout.fields()
-                .forEach(field -> values.add(where.has(field) ? where.get(field).asString() : null));
+        boolean isUnrecorded = layout.hasUnrecordedItems()
+                && incident.path("unrecorded").asString("").equals(layout.item());
+        for (String field : layout.fields()) {
+            String unnamed = isUnrecorded && field.equals(layout.item()) ? "" : null;
+            values.add(where.has(field) ? where.get(field).asString() : unnamed);
+        }
         return new Incident(
                 values,
                 ClusterDays.minuteOf(incident.required("first_minute").asString()),

@@ -77,7 +77,7 @@ record Layout(List<String> fields, String item, Map<String, List<String>> scope)
             ROW(ARRAY[{{key}}], first_minute, last_minute, %s, incomplete, delayed, listeners, unmeasured, count, stddev,
                 part_roundings, part_estimate, part_variance, part_bias_down, part_upper_variance, part_upper_bias, part_early,
                 part_early_variance, part_late, part_untimed, part_weight, part_refused_weight, part_unbounded, part_guess,
-                part_withholds_guess, %s, {{event_fields}}, ARRAY[{{bare_others}}]::text[], %s, NULL)::hushcount_parts AS parts""";
+                part_withholds_guess, %s, {{event_fields}}, ARRAY[{{bare_others}}]::text[], NULL)::hushcount_parts AS parts""";
 
     private static final String SHOWS_RECORD = """
             ({{is_own}} OR (SELECT hushcount_unbound($1, true)) OR NOT c.embargoed AND (SELECT hushcount_unbound($1, false)))""";
@@ -131,6 +131,14 @@ record Layout(List<String> fields, String item, Map<String, List<String>> scope)
         return isScopedByCatalogue() || hasNames();
     }
 
+    /**
+     * Whether the token reads the rows of tracks that an incident may not name to it, since it has no record of them. An empty track
+     * stands for any of those.
+     */
+    boolean hasUnrecordedItems() {
+        return goesByCatalogue() && !scope.isEmpty() && !isScopedByCatalogue();
+    }
+
     /** What a schema stores, to tell whether it is this export's. */
     String identity() {
         Map<String, SortedSet<String>> sorted = new TreeMap<>();
@@ -176,22 +184,13 @@ record Layout(List<String> fields, String item, Map<String, List<String>> scope)
             case "leading" -> Text.identifier(nameOf(hasItem() ? item : fields.getFirst()));
             case "marks" -> sql(MARKS);
             case "answer" -> ANSWER;
-            case "parts_of_latest" -> sql(PARTS.formatted(false, "NULL", false));
-            case "parts_of_label" -> sql(PARTS.formatted(true, "missing_minutes", "{{may_lack_values}}"));
+            case "parts_of_latest" -> sql(PARTS.formatted(false, "NULL"));
+            case "parts_of_label" -> sql(PARTS.formatted(true, "missing_minutes"));
             case "bare_others" -> list(others, "", column -> column);
-            // With several fields, a row of one region need not have each type. A scope hides the values that only
-            // others have.
-            case "may_lack_values" ->
-                others.size() == 1 && scope.isEmpty()
-                        ? "(SELECT hushcount_lacks_values(current_user))"
-                        : Boolean.toString(!others.isEmpty());
             case "event_fields" -> eventFields();
             case "rows_may_follow_catalogue" -> Boolean.toString(mayHideKeys());
             case "label_views" -> goesByCatalogue() ? ", label_daily" : "";
-            case "touches" ->
-                fields.stream()
-                        .map(field -> "coalesce(i.%1$s = r.%1$s, true)".formatted(Text.identifier(nameOf(field))))
-                        .collect(Collectors.joining(" AND "));
+            case "touches" -> fields.stream().map(this::touches).collect(Collectors.joining(" AND "));
             case "conditions" -> list(fields, "", column -> column + " text COLLATE \"C\"");
             // A caller could have the inner plans printed, and compiling one for each call would cost more than running
             // it.
@@ -200,6 +199,7 @@ record Layout(List<String> fields, String item, Map<String, List<String>> scope)
             // It ends a function's body, so it is too long for any field's name to hold.
             case "quote" -> "$" + "q".repeat(String.join(item, fields).length() + item.length()) + "$";
             case "is_own" -> "c.label = ANY (ARRAY(SELECT label FROM hushcount_rights($1)))";
+            case "is_record" -> "released IS DISTINCT FROM '" + CatalogueCopy.NEVER + "'";
             case "shows_record" -> sql(SHOWS_RECORD);
             case "needs_see_ahead" -> Boolean.toString(hasNames());
             case "hides_tracks_from_all" -> Boolean.toString(goesByCatalogue() && scopedByCatalogue);
@@ -224,12 +224,19 @@ record Layout(List<String> fields, String item, Map<String, List<String>> scope)
         };
     }
 
+    private String touches(String field) {
+        String orUnrecorded = field.equals(item) && hasUnrecordedItems()
+                ? " OR i.%1$s = '' AND NOT EXISTS (SELECT FROM catalogue c WHERE c.%1$s = r.%1$s)"
+                : "";
+        return ("coalesce(i.%1$s = r.%1$s" + orUnrecorded + ", true)").formatted(Text.identifier(nameOf(field)));
+    }
+
     private String columnsOf(Period.Kind kind, String time) {
         // The cluster counts those before a period's last minute, and an abandoned day also lacks those after it.
         String missing = "missing_minutes + %d - (extract(epoch FROM last_minute - first_minute) / 60)::integer"
                 .formatted(kind.minutes - 1);
         return sql("{{key}}, %s, {{answer}}, %s AS missing_minutes, delayed_as_of, %s"
-                .formatted(time, missing, PARTS.formatted(false, missing, false)));
+                .formatted(time, missing, PARTS.formatted(false, missing)));
     }
 
     /** The part of a row's key that the events themselves carried. The rest came from the catalogue. */
@@ -244,7 +251,8 @@ record Layout(List<String> fields, String item, Map<String, List<String>> scope)
     }
 
     private String inCatalogue(String condition) {
-        return sql("EXISTS (SELECT FROM catalogue_rows c WHERE c.{{item}} = r.{{item}} AND " + condition + ")");
+        return sql("EXISTS (SELECT FROM catalogue_rows c WHERE c.{{item}} = r.{{item}} AND {{is_record}} AND "
+                + condition + ")");
     }
 
     private static String list(List<String> names, String start, UnaryOperator<String> form) {

@@ -132,8 +132,10 @@ final class Tables {
     }
 
     private void copyCatalogue(ClusterDays days) {
+        boolean hasChanged = new CatalogueCopy(database, layout, source).refresh();
+        // Second, since an incident names a track only once the token has its record.
         new IncidentCopy(database, layout, source).refresh(daysHeldOnlyHere(days));
-        if (new CatalogueCopy(database, layout, source).refresh()) {
+        if (hasChanged) {
             labelDays.ifPresent(LabelDays::reopen);
             // The cluster shows a token the rows that the present catalogue allows, on earlier days too.
             boolean sawAndSeesAhead = days.account().seesAhead()

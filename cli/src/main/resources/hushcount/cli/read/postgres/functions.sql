@@ -13,11 +13,11 @@ END $$;
 -- Whether a sum has rows of every value, such as a region, that it is meant to cover.
 CREATE OR REPLACE FUNCTION hushcount_covers(all_parts hushcount_parts[]) RETURNS boolean
 LANGUAGE sql IMMUTABLE PARALLEL SAFE AS $$
-    WITH kinds AS (SELECT DISTINCT other_values, may_lack_values, named_values FROM unnest(all_parts) WHERE first_minute IS NOT NULL),
+    WITH kinds AS (SELECT DISTINCT other_values, named_values FROM unnest(all_parts) WHERE first_minute IS NOT NULL),
         found AS (SELECT DISTINCT field, value FROM kinds, unnest(other_values) WITH ORDINALITY v (value, field))
     SELECT CASE WHEN count(named_values) = 0
-        -- With several values, the condition may have let through others that have no rows.
-        THEN count(*) = 1 AND NOT bool_or(may_lack_values)
+        -- The condition may have let through values that have no rows.
+        THEN bool_and(cardinality(other_values) = 0)
         -- Each named value is there, and with several fields each of their combinations.
         ELSE count(named_values) = count(*) AND count(DISTINCT named_values) = 1
             AND bool_and(named_values <@ ARRAY(SELECT value FROM found))

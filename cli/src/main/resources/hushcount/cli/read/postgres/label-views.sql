@@ -23,12 +23,6 @@ CREATE OR REPLACE FUNCTION hushcount_label_day(name, text, timestamptz) RETURNS 
         OR (whole{{others}}) IN (
             SELECT DISTINCT true{{others_of_row}} FROM listed_keys r JOIN catalogue_rows c USING ({{item}}) WHERE {{is_own}})) {{quote}};
 
--- Whether a value has been listed of which the role has no rows. Any role can learn as much from the size of label_values.
-CREATE OR REPLACE FUNCTION hushcount_lacks_values(name) RETURNS boolean {{as_owner}} AS {{quote}}
-    SELECT NOT hushcount_unbound($1, false) AND EXISTS (SELECT FROM hushcount_rights($1)) AND EXISTS (
-        TABLE label_values
-        EXCEPT SELECT true{{others_of_row}} FROM listed_keys r JOIN catalogue_rows c USING ({{item}}) WHERE {{is_own}}) {{quote}};
-
 CREATE OR REPLACE VIEW label_daily AS
 SELECT d.label, {{key}}, (period_start AT TIME ZONE 'UTC')::date AS day, {{answer}}, missing_minutes, delayed_as_of, {{parts_of_label}}
 FROM hushcount_label_days(current_user) d, hushcount_label_day(current_user, d.label, d.period_start) r, {{marks}};

@@ -9,8 +9,8 @@ CREATE TYPE hushcount_parts AS (
     missing_minutes integer,
     -- Those of the key's values that the events carried. Two keys that differ only in names from the catalogue can share events.
     event_values text[],
-    -- The values beside the track, such as its region. Where the view may lack some that a sum is meant to cover, it says so.
-    other_values text[], may_lack_values boolean,
+    -- The values beside the track, such as its region.
+    other_values text[],
     -- Those that the sum is meant to cover, if hushcount_in has named them.
     named_values text[]);
 
@@ -51,7 +51,7 @@ CREATE TABLE hushcount_periods (
 -- Who may read. A row without a label gives every key, and a role's rows add up.
 CREATE TABLE readers (reader regrole NOT NULL, label text, see_ahead boolean NOT NULL DEFAULT false);
 
--- The records that are out lie apart, so that their indexes and statistics hold nothing of the others.
+-- The records that are out lie apart, so that their indexes and statistics hold nothing of the others. CatalogueCopy pads those.
 CREATE TABLE catalogue_rows (
     {{item}} text COLLATE "C" NOT NULL,
     title text, artist text, album text, label text, released text COLLATE "C", artist_id text, album_id text,

@@ -2,7 +2,7 @@
 
 ALTER TYPE hushcount_parts
     ADD ATTRIBUTE missing_minutes integer, ADD ATTRIBUTE event_values text[], ADD ATTRIBUTE other_values text[],
-    ADD ATTRIBUTE may_lack_values boolean, ADD ATTRIBUTE named_values text[];
+    ADD ATTRIBUTE named_values text[];
 ALTER TYPE hushcount_figure ADD ATTRIBUTE missing_minutes integer;
 
 ALTER TABLE hushcount_export

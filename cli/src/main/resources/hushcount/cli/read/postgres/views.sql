@@ -20,7 +20,7 @@ CREATE OR REPLACE FUNCTION hushcount_planned_unbound(boolean) RETURNS boolean LA
 
 -- Those that are embargoed, or the others. A label sees its own records before they are out, as its token does.
 CREATE OR REPLACE FUNCTION hushcount_records(name, boolean) RETURNS SETOF catalogue_rows {{as_owner}} AS $$
-    SELECT * FROM catalogue_rows WHERE embargoed = $2 AND hushcount_unbound($1, $2)
+    SELECT * FROM catalogue_rows WHERE embargoed = $2 AND hushcount_unbound($1, $2) AND {{is_record}}
     UNION ALL
     SELECT * FROM catalogue_rows c WHERE embargoed = $2 AND NOT hushcount_unbound($1, $2) AND {{is_own}} $$;
 

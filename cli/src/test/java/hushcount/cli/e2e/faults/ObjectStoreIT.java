@@ -18,6 +18,7 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -505,7 +506,11 @@ class ObjectStoreIT {
             drill.assertUnchanged();
             drill.run("admin", "token", "revoke", "analyst").failsWith("take-over-store");
             assertThat(drill.readStatus(START)).isEqualTo(401);
+            Instant midnight = drill.now().truncatedTo(ChronoUnit.DAYS).plus(ofDays(1));
+            drill.setClock(midnight.plus(ofMinutes(1)));
+            drill.awaitWithheld("belongs to another run");
             operator(drill, "recover", "--confirm=rehearsal").ok();
+            drill.awaitStatus("a release without a mark", status -> midnight.equals(status.publishedMinute()));
             assertThat(store.names("writers/")).hasSize(1);
 
             operator(drill, "recover", "--confirm=take-over-store").ok();

@@ -136,6 +136,27 @@ class ConnectorIT {
     }
 
     @Test
+    void theTimeThatAStoppedConnectorHasLetTurnLateIsMarkedEvenIfNobodyListened() {
+        create("paused", 2);
+        send("paused", "--until-end").finish().ok();
+        cluster.setClock(EVE.plus(Duration.ofMinutes(50)));
+        send("paused", "--until-end").finish().ok();
+        assertThat(incidents()).isEmpty();
+
+        cluster.setClock(EVE.plus(Duration.ofHours(5)));
+        send("paused", "--until-end").finish().ok();
+
+        assertThat(incidents()).singleElement().satisfies(incident -> {
+            assertThat(incident.required("first_minute").asString()).isGreaterThan("2026-03-06T23:40");
+            assertThat(incident.required("last_minute").asString()).isEqualTo("2026-03-06T23:59:00Z");
+        });
+    }
+
+    private JsonNode incidents() {
+        return cluster.api(Role.ANALYST).read("/v1/incidents").require().required("incidents");
+    }
+
+    @Test
     void oneCommandLineServesBeforeAndAfterAFieldIsNeeded() throws IOException {
         create("nested", 1);
         String options = "--field artist=meta.artist --until-end --json";

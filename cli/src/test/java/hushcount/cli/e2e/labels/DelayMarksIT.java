@@ -4,7 +4,6 @@ import static hushcount.cli.e2e.labels.LabelService.BY_TRACK;
 import static hushcount.cli.e2e.labels.LabelService.at;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import hushcount.fixtures.KnownBug;
 import hushcount.server.identity.Role;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -20,8 +19,6 @@ import org.junit.jupiter.api.io.TempDir;
 /** A period is to be delayed if, and only if, 5% of its region's events moved. Each day has one case. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class DelayMarksIT {
-    private static final String MARK = "the mark of a delay";
-
     private LabelService service;
 
     @BeforeAll
@@ -29,7 +26,8 @@ class DelayMarksIT {
         service = new LabelService(work, BY_TRACK);
         service.advanceTo("06T00:05");
         play("US", 300, 0, 1, "05T23:55");
-        play("US", 300, 1, 100, "06T00:05");
+        service.advanceTo("06T00:20");
+        play("US", 300, 1, 100, "06T00:20");
 
         service.advanceTo("07T12:00");
         play("US", 600, 0, 90, "07T12:00");
@@ -70,18 +68,14 @@ class DelayMarksIT {
     }
 
     @Test
-    @KnownBug(ids = "A2709", shownBy = MARK)
     void aDayThatTookInOnePercentFromItsEveIsNotMarked() {
         assertThat(service.read("delayed", "counts?track=t0&region=US&since=1d&minute=2026-03-06"))
-                .as(MARK)
                 .containsExactly("false");
     }
 
     @Test
-    @KnownBug(ids = "A2708", shownBy = MARK)
     void aPeriodThatLostItsListenersLastTenthIsMarked() {
         assertThat(service.read("delayed", "counts?track=t0&region=US&since=18h&minute=2026-03-07T17:59:00Z"))
-                .as(MARK)
                 .containsExactly("true");
     }
 
@@ -92,10 +86,8 @@ class DelayMarksIT {
     }
 
     @Test
-    @KnownBug(ids = "A2711", shownBy = MARK)
     void andTheWorldwideKeysThatHoldThem() {
         assertThat(service.read("delayed", "counts?track=t1&since=1h&minute=2026-03-08T05:59:00Z"))
-                .as(MARK)
                 .containsExactly("true");
     }
 }

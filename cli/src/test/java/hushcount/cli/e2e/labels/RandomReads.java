@@ -86,7 +86,7 @@ final class RandomReads {
     /** A day's report is put together from many answers. Its total, its day and its tracks must each be in the unit that it names. */
     void checkReport(Cli cli, Instant lastMinute) throws IOException {
         Map<String, String> key = keyOf(List.of(anyOf(RandomCatalogue.COLUMNS)));
-        if (!truth.hasNow(key)) {
+        if (!truth.hasNow(key) || truth.hasNamesakes(key)) {
             return;
         }
         LocalDate day = LocalDate.ofInstant(lastMinute, ZoneOffset.UTC);
@@ -145,7 +145,7 @@ final class RandomReads {
         List<String> groupBy =
                 Stream.concat(key.keySet().stream(), Stream.of("track")).toList();
         Api.Response answer = post("/v1/counts", List.of(key), groupBy, change);
-        if (isAnswered(List.of(key), answer)) {
+        if (isAnswered(List.of(key), answer, 200)) {
             checkFigure(List.of(key), answer.json().at("/sum/change"), period);
         }
     }
@@ -176,9 +176,13 @@ final class RandomReads {
         assertThat(truth.seesRollup(fields) || rows.isEmpty()).as(question).isTrue();
     }
 
-    /** Only a key that the reader's present catalogue lacks may be refused. */
+    /** Only a key that the reader's present catalogue lacks may be refused, and a name of several albums must be. */
     private boolean isAnswered(List<Map<String, String>> keys, Api.Response answer) {
-        assertThat(answer.status()).as(question).isIn(200, keys.stream().allMatch(truth::hasNow) ? 200 : 404);
+        return isAnswered(keys, answer, keys.stream().anyMatch(truth::hasNamesakes) ? 400 : 200);
+    }
+
+    private boolean isAnswered(List<Map<String, String>> keys, Api.Response answer, int due) {
+        assertThat(answer.status()).as(question).isIn(due, keys.stream().allMatch(truth::hasNow) ? due : 404);
         return answer.status() == 200;
     }
 

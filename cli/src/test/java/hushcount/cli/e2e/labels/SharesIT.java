@@ -20,10 +20,12 @@ class SharesIT {
     @BeforeAll
     void listen(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path work) throws IOException {
         service = new LabelService(work, "[[rollups]]\nkey = [\"track\", \"type\"]\nshare = 0.2\n");
-        service.store("track,album,label\nt1,Low Tide,Harbour\nt2,High Noon,Harbour\n");
+        service.store(
+                "track,album,artist,label\nt1,Low Tide,Ada,Harbour\nt2,High Noon,Bo,Harbour\nt3,Elsewhere,Ada,Rival\n");
         service.advanceTo("06T12:00");
         service.play(2500, "t1");
         service.play(7500, "t2");
+        service.play(17_500, "t3");
         service.send(500, "US", "skip", "t1");
         service.send(1, "LI", "save", "t2");
         service.advanceTo("06T13:00");
@@ -40,6 +42,14 @@ class SharesIT {
                 .containsExactly("0.25");
         assertThat(service.read("ratio", "ratio?track=t2&type=play&over.label=Harbour"))
                 .containsExactly("0.75");
+    }
+
+    @Test
+    void anArtistsShareOfALabelLeavesOutHerOtherLabels() {
+        assertThat(service.read("ratio", "ratio?artist=Ada&type=play&over.label=Harbour"))
+                .containsExactly("0.25");
+        assertThat(service.read("ratio", "ratio?artist=Bo&type=play&over.artist=Ada"))
+                .containsExactly("0.375");
     }
 
     @Test

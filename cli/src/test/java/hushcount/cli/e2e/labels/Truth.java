@@ -5,6 +5,7 @@ import static java.time.temporal.ChronoUnit.DAYS;
 import hushcount.cli.e2e.labels.RandomCatalogue.Entry;
 import hushcount.server.read.release.Counted;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
@@ -88,6 +89,26 @@ record Truth(
 
     boolean hasNow(Map<String, String> key) {
         return stored.getLast().stream().anyMatch(entry -> entry.fits(key) && sees(entry));
+    }
+
+    /** Whether the key's records fall into albums that share no track, no artist, and no label and date. */
+    boolean hasNamesakes(Map<String, String> key) {
+        List<Entry> apart = stored.getLast().stream()
+                .filter(entry -> key.containsKey("album") && entry.fits(key) && sees(entry))
+                .collect(Collectors.toCollection(ArrayList::new));
+        List<Entry> joined = new ArrayList<>(apart.stream().limit(1).toList());
+        for (int next = 0; next < joined.size(); next++) {
+            Entry one = joined.get(next);
+            List<Entry> tied = apart.stream()
+                    .filter(other -> other.track().equals(one.track())
+                            || other.artist().equals(one.artist())
+                            || (other.label().equals(one.label())
+                                    && other.released().equals(one.released())))
+                    .toList();
+            apart.removeAll(tied);
+            joined.addAll(tied);
+        }
+        return !apart.isEmpty();
     }
 
     /** Those that the reader has seen in no record of a track that is still hers, and those whose present records are all to come. */

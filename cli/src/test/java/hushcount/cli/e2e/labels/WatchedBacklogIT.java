@@ -27,11 +27,15 @@ class WatchedBacklogIT {
     void listen(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path work) throws IOException {
         service = new LabelService(work, BY_TRACK);
         service.store(
-                "track,album,released\ndawn,Dawn,2026-03-06T05:00Z\ndusk,Dusk,2026-03-06T18:00Z\nlate,Late,2026-03-06T21:50Z\n");
+                "track,album,released\ndawn,Dawn,2026-03-06T05:00Z\ndusk,Dusk,2026-03-06T18:00Z\nlate,Late,2026-03-06T21:50Z\nlied,Lied,2026-03-06T12:00Z\n");
         service.advanceTo("06T05:10");
         service.play(1000, "dawn");
         service.advanceTo("06T08:00");
         sendBacklog("dawn", "06T06:00");
+        service.advanceTo("06T12:10");
+        service.play(5000, "lied");
+        service.advanceTo("06T14:30");
+        sendBacklog("lied", "06T13:50", "DE", 100);
         service.advanceTo("06T18:10");
         service.play(500, "dusk");
         service.advanceTo("06T22:00");
@@ -42,9 +46,13 @@ class WatchedBacklogIT {
     }
 
     private void sendBacklog(String track, String time) {
-        var backlog = IntStream.range(0, 3000)
+        sendBacklog(track, time, "US", 3000);
+    }
+
+    private void sendBacklog(String track, String time, String region, int listeners) {
+        var backlog = IntStream.range(0, listeners)
                 .mapToObj(user -> Map.of(
-                        "event_id", track, "user", track + user, "track", track, "region", "US", "time", at(time)))
+                        "event_id", track, "user", track + user, "track", track, "region", region, "time", at(time)))
                 .toList();
         service.api(Role.INGEST).query("/v1/events", backlog).require();
     }
@@ -77,8 +85,13 @@ class WatchedBacklogIT {
     }
 
     @Test
+    void aSmallRegionsBacklogIsEnough() {
+        assertThat(service.read("incomplete", "counts?track=lied&" + WATCHED)).containsExactly("true");
+    }
+
+    @Test
     void anotherWatchOfTheDayHasNoMark() {
-        assertThat(service.read("track", "top?" + WATCHED)).containsExactly("dawn", "dusk", "late");
-        assertThat(service.read("incomplete", "top?" + WATCHED)).containsExactly("true", "false", "true");
+        assertThat(service.read("track", "top?" + WATCHED)).containsExactly("lied", "dawn", "dusk", "late");
+        assertThat(service.read("incomplete", "top?" + WATCHED)).containsExactly("true", "true", "false", "true");
     }
 }

@@ -147,8 +147,7 @@ class SumsTest {
                 .put("last_minute", "2026-03-06 23:59Z")
                 .put("whole", !row.path("listed_only").asBoolean(false))
                 .put("listeners", listeners)
-                .put("unmeasured", !row.has("part_estimate"))
-                .put("may_lack_values", false);
+                .put("unmeasured", !row.has("part_estimate"));
         part.putArray("key").add(track);
         part.putArray("event_values").add(track);
         part.putArray("other_values");
@@ -205,7 +204,7 @@ class SumsTest {
             row.addAll(List.of(whole, isIncomplete, isDelayed, listeners, hasEstimates && estimate == null));
             row.addAll(List.of(count, stddev, 1));
             row.addAll(partsOf(estimate));
-            row.addAll(Arrays.asList(0, "{t" + key + "}", "{}", false, null));
+            row.addAll(Arrays.asList(0, "{t" + key + "}", "{}", null));
             parts.add(row);
             if (oneIn(5)) {
                 // As a join with the catalogue repeats a duet.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hushcount.cli.api.Failure;
 import hushcount.cli.read.postgres.StagedSource.Entry;
+import hushcount.fixtures.KnownBug;
 import hushcount.formats.Json;
 import hushcount.formats.Minutes;
 import java.io.IOException;
@@ -278,11 +279,62 @@ class TablesTest extends WithTables {
         }
     }
 
+    /** What a role without any right can learn of a table. */
+    private List<List<String>> sizesWithAndWithoutEmbargoedRecords(String table) {
+        List<List<String>> sizes = new ArrayList<>();
+        for (int embargoed : List.of(0, 37)) {
+            takeANewClusterAndSchema();
+            source.records = IntStream.rangeClosed(0, embargoed)
+                    .mapToObj(track -> new Entry("t" + track, "Song", "Harbour", track == 0 ? "1999" : "2027"))
+                    .toList();
+            try (Exporter exporter = new Exporter(MIDNIGHT - 1, "Harbour")) {
+                exporter.finishAt(MIDNIGHT);
+            }
+            assertThat(rows("SELECT track FROM catalogue")).hasSize(1 + embargoed);
+            rows("ANALYZE " + table);
+            sizes.add(rowsFor("stranger", "SELECT reltuples FROM pg_class WHERE oid = '" + table + "'::regclass"));
+        }
+        return sizes;
+    }
+
+    @Test
+    void noRoleCanCountTheEmbargoedRecords() {
+        assertThat(sizesWithAndWithoutEmbargoedRecords("catalogue_ahead")).containsOnly(List.of("1024"));
+    }
+
+    @Test
+    @KnownBug(ids = "S1070", shownBy = "the number of a label's rows")
+    void norThoseOfALabelWhoseRowsAreFetched() {
+        assertThat(Set.copyOf(sizesWithAndWithoutEmbargoedRecords("label_rows")))
+                .as("the number of a label's rows")
+                .hasSize(1);
+    }
+
+    @Test
+    void anIncidentOfATrackThatARegionsTokenMayNotBeToldMarksOnlyTracksWithoutARecord() {
+        source.records = List.of(new Entry("t1", "Out", "Harbour", "1999"));
+        source.incidents = List.of(Json.MAPPER.valueToTree(Map.of(
+                "first_minute", Minutes.format(MIDNIGHT),
+                "last_minute", Minutes.format(MIDNIGHT),
+                "where", Map.of(),
+                "unrecorded", "track")));
+        Layout regional = new Layout(BY_REGION.fields(), "track", Map.of("region", List.of("US", "DE")));
+        try (Exporter exporter = new Exporter(regional, MIDNIGHT, new ArrayList<>())) {
+            exporter.finishAt(MIDNIGHT + 1);
+        }
+        rows("INSERT INTO readers VALUES ('analyst', NULL, false)");
+
+        for (String role : List.of("hushcount", "analyst")) {
+            assertThat(rowsFor(role, "SELECT track FROM latest WHERE quality = 'incomplete'"))
+                    .containsExactly("t2");
+        }
+    }
+
     @Test
     void aSumSaysWhatItLacks() throws IOException {
         source.records =
                 List.of(new Entry("t1", "Listed", "Harbour", "1999"), new Entry("t9", "Not", "Harbour", "1999"));
-        String inGermany = "SELECT (hushcount_sum(parts)).quality FROM label_daily WHERE region = 'DE'";
+        String inGermany = "SELECT (hushcount_sum(hushcount_in(parts, 'DE'))).quality FROM label_daily";
         try (Exporter exporter = new Exporter(MIDNIGHT - 61, "Harbour")) {
             exporter.walkTo(MIDNIGHT);
             assertThat(rows(inGermany)).containsExactly("unknown");
@@ -310,7 +362,7 @@ class TablesTest extends WithTables {
                 .mapToObj(track -> new Entry("t" + track, "Song", "Harbour", "1999"))
                 .toList();
         String total =
-                "SELECT (s).quality, (s).days FROM (SELECT hushcount_sum(parts) s FROM label_daily WHERE region = 'US') t";
+                "SELECT (s).quality, (s).days FROM (SELECT hushcount_sum(hushcount_in(parts, 'US')) s FROM label_daily) t";
         try (Exporter exporter = new Exporter(MIDNIGHT - 1, "Harbour")) {
             exporter.walkTo(MIDNIGHT);
             source.withoutRelease.addAll(List.of(20518, 20519));
@@ -348,7 +400,8 @@ class TablesTest extends WithTables {
                 SELECT DISTINCT region, quality, high IS NULL FROM (
                     SELECT region, quality, high FROM daily UNION ALL SELECT region, quality, high FROM daily_of('t1')
                     UNION ALL SELECT region, quality, high FROM hourly WHERE hour < '2026-03-06Z'
-                    UNION ALL SELECT region, (hushcount_sum(parts)).quality, (hushcount_sum(parts)).high FROM label_daily
+                    UNION ALL SELECT region, (hushcount_sum(hushcount_in(parts, region))).quality,
+                        (hushcount_sum(hushcount_in(parts, region))).high FROM label_daily
                         WHERE region IS NOT NULL GROUP BY region) marked ORDER BY region""";
         try (Exporter exporter = new Exporter(MIDNIGHT - 1, "Harbour")) {
             exporter.walkTo(MIDNIGHT);

@@ -44,7 +44,7 @@ class UpgradeTest extends WithTables {
         assertThat(readBy("hushcount")).hasSizeGreaterThan(20).isEqualTo(owners);
         assertThat(readBy("harbour")).isEqualTo(labels).noneMatch(row -> row.contains("other"));
         assertThatThrownBy(() -> rowsFor("rival", "TABLE hourly")).hasMessageContaining("permission denied");
-        assertThat(rows("SELECT hushcount_sum(parts) FROM label_daily WHERE region = 'US'"))
+        assertThat(rows("SELECT hushcount_sum(hushcount_in(parts, 'US')) FROM label_daily"))
                 .containsExactly("(1001,1001,1016,good,f,1,1320)");
     }
 

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import hushcount.cli.read.postgres.StagedSource.Entry;
-import hushcount.fixtures.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -86,11 +85,11 @@ class WholeSumsTest extends WithTables {
     }
 
     @Test
-    void aConditionAloneGivesAWholeSumOnlyOfOneRegionAndForAReaderWhoHasAllRegions() {
+    void aConditionAloneGivesNoWholeSum() {
         source.listed = List.of(List.of("t1", "SE"), List.of("t2", "NO"));
         export("track", "region");
 
-        assertThat(sumFor("hushcount", "parts", "region = 'SE'")).startsWith("t|");
+        assertThat(sumFor("hushcount", "parts", "region = 'SE'")).startsWith("f|");
         assertThat(sumFor("hushcount", "parts", "region <> 'US'")).startsWith("f|");
         assertThat(sumFor("hushcount", "hushcount_in(parts, 'SE', 'NO')", "true"))
                 .startsWith("t|");
@@ -102,7 +101,6 @@ class WholeSumsTest extends WithTables {
     }
 
     @Test
-    @KnownBug(ids = "A2300", shownBy = "a sum that lacks Denmark")
     void aConditionOnOneListedRegionAndOneThatNeverWasGivesNoWholeSum() {
         source.listed = List.of(List.of("t1", "SE"));
         export("track", "region");

@@ -2,6 +2,7 @@ package hushcount.privacy.estimate.filter;
 
 import static hushcount.privacy.estimate.Belief.square;
 
+import hushcount.privacy.Interval;
 import java.util.List;
 
 /**
@@ -35,6 +36,15 @@ final class Bursts {
             before += events;
         }
         return new Bursts(rises);
+    }
+
+    /** Under a cap by the hour, listeners begin afresh every hour. So any piece's first events may have lost nothing, as a backlog's do. */
+    static Bursts underHourlyCap(List<Traffic> pieces) {
+        // Noisy tallies draw a backlog's ratio towards its neighbours', so it is taken at the highest that they leave
+        // open.
+        return new Bursts(pieces.stream()
+                .mapToDouble(piece -> piece.highestRatio(Interval.Z_95))
+                .toArray());
     }
 
     /** How far below a piece's ratio that of its first minutes may lie. */

@@ -11,6 +11,9 @@ final class DrySpells {
     /** A span that kept less than this share of its events was dry. */
     private static final double LEAST_KEPT = 0.05;
 
+    /** Under a cap by the hour, one that kept less than this may have been dry for most of a backlog, whatever counted later. */
+    private static final double LEAST_KEPT_BY_THE_HOUR = 0.5;
+
     /** From this {@link Bursts#riseOf rise} on, a span may have been dry in its last minutes. Its tallies are read only at its end. */
     private static final double STEEP_RISE = 0.25;
 
@@ -25,15 +28,17 @@ final class DrySpells {
     /**
      * The events of a period that may have been refused in such minutes.
      *
+     * @param byTheHour whether listeners can run out for an hour, and then go on
      * @param mostForPoints the most events that can have been refused for want of points, and not for repeats
      * @param lostRepeats whether a piece's refusals were mostly repeats. Its ratio then falls too, once the fans have had enough.
      */
-    static double refusedIn(List<Traffic> pieces, Bursts bursts, double mostForPoints, IntPredicate lostRepeats) {
+    static double refusedIn(
+            List<Traffic> pieces, Bursts bursts, boolean byTheHour, double mostForPoints, IntPredicate lostRepeats) {
         double refused = 0;
         double countedLater = 0;
         for (int i = pieces.size() - 1; i >= 0; i--) {
             Traffic piece = pieces.get(i);
-            if (piece.kept().mean() < LEAST_KEPT
+            if (piece.kept().mean() < (byTheHour ? LEAST_KEPT_BY_THE_HOUR : LEAST_KEPT)
                     || (bursts.riseOf(i) >= STEEP_RISE
                             && (countedLater < WENT_ON * piece.counted()
                                     || (onlyOthersWentOn(pieces, i) && !lostRepeats.test(i))))) {

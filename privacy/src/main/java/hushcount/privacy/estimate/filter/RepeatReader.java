@@ -48,6 +48,7 @@ final class RepeatReader {
 
     private final Caps caps;
     private final double ratioOfFans;
+    private final boolean allowsForUnsampled;
     private final TallyReader tallies;
     private final TrafficReader traffic;
     private final Demand demand;
@@ -56,12 +57,14 @@ final class RepeatReader {
     RepeatReader(
             Caps caps,
             double ratioOfFans,
+            boolean allowsForUnsampled,
             TallyReader tallies,
             TrafficReader traffic,
             Demand demand,
             @Nullable RepeatReader everyone) {
         this.caps = caps;
         this.ratioOfFans = ratioOfFans;
+        this.allowsForUnsampled = allowsForUnsampled;
         this.tallies = tallies;
         this.traffic = traffic;
         this.demand = demand;
@@ -96,10 +99,14 @@ final class RepeatReader {
         double bots = shareOfBots(minute);
         boolean common = areCommon(minute);
         double suspected = demand.isKnown(Anchors.through(minute)) ? doubted : Math.min(doubted, MOST_OF_FEW);
+        double mostCapped = allowsForUnsampled
+                ? period.refused().mean()
+                        + DoubtReader.RULED_OUT * period.refused().stddev()
+                : period.mostCapped(DoubtReader.RULED_OUT);
         return new RepeatLosses(
                 caps.perKey() * counted(minute) / eventsEach(minute),
                 ratioOfFans,
-                tallies.events(period.mostCapped(DoubtReader.RULED_OUT) - Math.max(0, forPoints)),
+                tallies.events(mostCapped - Math.max(0, forPoints)),
                 Math.max(0, 1 - (1 - doubted) * borneOut(since) - bots) / (1 - bots),
                 common ? 0 : Math.max(0, suspected - bots) / (1 - bots),
                 bots / (1 - bots),

@@ -90,6 +90,7 @@ final class SpanEstimator implements Estimator {
         repeats = new RepeatReader(
                 calibration.parameters().capsOf(keyIndex),
                 AlbumListening.mostRatio(calibration.parameters(), keyIndex),
+                calibration.versions().allowsForUnsampledRepeats(),
                 tallies,
                 traffic,
                 demand,
@@ -225,19 +226,22 @@ final class SpanEstimator implements Estimator {
                             .without(repeats.shareOfBots(minute));
             profile = new Profile(pieces, scales, noises, doubts.unmeasured(minute, pieces));
             open = doubts.between(since, minute, pieces, profile.scales.meanRatio(pieces.size()));
-            bursts = calibration.versions().allowsForBursts()
+            Bursts ofPoints = calibration.versions().allowsForBursts()
                     ? Bursts.of(pieces, scales, Traffic.eventsOf(traffic.spans(minute)))
                     : Bursts.NONE;
+            Caps caps = calibration.parameters().caps();
+            boolean byTheHour = caps.perHour() > 0 && calibration.versions().allowsForHourlyCaps();
+            bursts = byTheHour ? Bursts.underHourlyCap(pieces) : ofPoints;
             // Pacing makes the points last all day.
             unseenEvents = calibration.versions().allowsForDrySpells()
                             && !calibration.parameters().capsOf(keyIndex).paced()
                     ? DrySpells.refusedIn(
                             pieces,
-                            bursts,
+                            ofPoints,
+                            byTheHour,
                             repeats.mostRefusedForPoints(minute),
                             piece -> repeats.explainMost(cuts[piece], cuts[piece + 1]))
                     : 0;
-            Caps caps = calibration.parameters().caps();
             lostToPrice = calibration.versions().allowsForPrices() && minute != MIDNIGHT
                     ? DearListening.mostLost(
                             demand, caps, DearListening.stepBehind(keyIndex, caps, priceStep), since, minute)

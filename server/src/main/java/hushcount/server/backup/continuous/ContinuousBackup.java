@@ -103,7 +103,13 @@ public final class ContinuousBackup implements StoreNews, AutoCloseable {
         controllerFiles = new ControllerFiles(backups, controller, StoreWriter.draw(env.secureRandom()), reach);
         catalogueFiles = new CatalogueFiles(backups, scratch, reach);
         move = new StoreMove(env, buckets, claim);
-        formerStores = new FormerStores(genesis.settings().store(), buckets, claim, marks, controllerFiles::leaveIn);
+        formerStores = new FormerStores(
+                genesis.settings().store(),
+                buckets,
+                claim,
+                marks,
+                controllerFiles::leaveIn,
+                entry -> controller.audit(entry).join());
         peers.register(PeerMethod.TRY_STORE, request -> tryStore(Json.read(request, Long.class)));
         counter.remoteDays().takeFrom(new StoredDays(buckets, offloads));
         GaugeWithCallback.builder()

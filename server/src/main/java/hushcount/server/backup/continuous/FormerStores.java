@@ -10,6 +10,7 @@ import hushcount.server.settings.StoreSettings;
 import hushcount.server.view.Publication;
 import hushcount.server.view.View;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -34,11 +35,17 @@ final class FormerStores {
         void leaveSettingsIn(Bucket former, View view) throws IOException;
     }
 
+    /** Adds an entry to the controller's audit log, or throws {@link CompletionException}. */
+    interface AuditLog {
+        void add(AuditEntry entry);
+    }
+
     private final @Nullable StoreSettings firstStore;
     private final Bucket.Opener buckets;
     private final FolderClaim claim;
     private final ReleaseMarks marks;
     private final Farewell farewell;
+    private final AuditLog auditLog;
     private final Set<Departure> withSettings = new HashSet<>();
     private final Set<Departure> finished = new HashSet<>();
     private List<AuditEntry> auditRead = List.of();
@@ -49,7 +56,9 @@ final class FormerStores {
             Bucket.Opener buckets,
             FolderClaim claim,
             ReleaseMarks marks,
-            Farewell farewell) {
+            Farewell farewell,
+            AuditLog auditLog) {
+        this.auditLog = auditLog;
         this.firstStore = firstStore;
         this.buckets = buckets;
         this.claim = claim;
@@ -61,7 +70,10 @@ final class FormerStores {
     boolean takeLeave(ControllerState state) {
         if (!state.audit().equals(auditRead)) {
             auditRead = state.audit();
-            departures = SettingsHistory.departuresIn(auditRead, firstStore);
+            departures = SettingsHistory.departuresIn(auditRead, firstStore).stream()
+                    .filter(departure ->
+                            auditRead.stream().noneMatch(entry -> entry.action().equals(endOf(departure))))
+                    .toList();
         }
         StoreSettings present = state.schedule().store();
         boolean allAnswered = true;
@@ -94,7 +106,13 @@ final class FormerStores {
     private boolean leave(Departure departure, View view) throws IOException {
         Bucket former = buckets.open(departure.store());
         int marked = marks.newestIn(former);
-        if (marked > departure.minute() || !holds(departure, former, view)) {
+        if (marked > departure.minute()) {
+            // On record, so that no later leader claims the folder again once the operator has emptied it.
+            Instant now = Instant.ofEpochMilli(Minutes.startMillis(view.lastMinuteThatHasBegun()));
+            auditLog.add(new AuditEntry(now, "cluster", endOf(departure)));
+            return true;
+        }
+        if (!holds(departure, former, view)) {
             return true;
         }
         // Settings without a store would only keep a recovery from the days that are there.
@@ -109,6 +127,10 @@ final class FormerStores {
             marks.put(former, newest.get(), view);
         }
         return false;
+    }
+
+    private static String endOf(Departure departure) {
+        return "finish the move of " + Minutes.format(departure.minute()) + " away from " + departure.store();
     }
 
     /**

@@ -17,7 +17,7 @@ import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Leaves an agreed release's mark in the store, which the release waits for. Only a rehearsal goes on without one. It takes three round
+ * Leaves an agreed release's mark in the store, which the release waits for. Only a declared rehearsal goes on without one. It takes three round
  * trips: to read the claims and the marks side by side, to write, and to read the claims again.
  *
  * <p>A writer looks for a successor after it has left its mark, and a successor looks for marks after it has left its claim. So at
@@ -54,10 +54,23 @@ final class ReleaseMarker implements MarkWait.Marker {
             return switch (standing.join()) {
                 case WRITER -> other.isPresent() ? minuteOf(other) : leaveMark(view);
                 // The live cluster's marks run ahead of a rehearsal, and say nothing about it.
-                case REHEARSAL -> minuteOf(other.filter(mark -> ReleaseMarks.isByWriterOf(view, mark)));
+                case REHEARSAL ->
+                    withoutMark(view, minuteOf(other.filter(mark -> ReleaseMarks.isByWriterOf(view, mark))));
                 case REPLACED -> throw new Succession.ReplacedException();
             };
         });
+    }
+
+    /** A recovered cluster looks like a rehearsal, and its predecessor may yet return and publish the same minutes. */
+    private static OptionalInt withoutMark(View view, OptionalInt forgotten) throws IOException {
+        StoreWriter own = view.schedule().writer();
+        if (forgotten.isPresent()
+                || (own != null && own.rehearses())
+                || view.topology().roster().level().admitsRelease6()) {
+            return forgotten;
+        }
+        throw new IOException(
+                "its folder belongs to another run of this cluster. Run `hushcount admin recover`, and order `take-over-store` or `rehearsal`");
     }
 
     private OptionalInt leaveMark(View view) throws IOException {

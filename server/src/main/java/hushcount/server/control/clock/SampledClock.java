@@ -1,6 +1,7 @@
 package hushcount.server.control.clock;
 
 import hushcount.env.Clock;
+import hushcount.formats.Json;
 import hushcount.server.control.clock.ClockSample.Standing;
 import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
@@ -18,39 +19,63 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 
 /**
  * The time that most of a group's clocks have reached: the median of three, or the lower of two. A peer's reading is
  * dated to its arrival, so it is never ahead of that peer's clock. Nodes that start with their clocks far ahead cannot outvote
  * one that has kept the group's time meanwhile. Nor can clocks that no time daemon has set outvote one that is set.
+ *
+ * <p>If all have just started, two clocks that are hours ahead look like one that is hours behind, and a closed minute stays closed.
+ * So the group keeps the earlier time until the clocks agree, or the operator confirms one.
  */
 public final class SampledClock implements ClusterClock {
     private static final Duration REFRESH = Duration.ofSeconds(1);
     private static final Duration OUT_OF_REACH = Duration.ofSeconds(3);
+    private static final Duration FAR_APART = Duration.ofMinutes(5);
+    private static final Duration TYPING_A_TIME = Duration.ofMinutes(2);
     private static final List<Standing> STANDING_CODES =
             List.of(Standing.NEW, Standing.BACKED, Standing.LAPSED, Standing.SYNCHRONIZED);
 
     private final Peers peers;
     private final Clock machine;
     private final LeapGuard leaps;
+    private final LongSupplier passedMillis;
     private final Map<String, ClockSample> samples = new ConcurrentHashMap<>();
     private final Map<String, Long> firstAskedAtMillis = new ConcurrentHashMap<>();
     private final Map<String, Long> askedAtMillis = new ConcurrentHashMap<>();
     private final Map<String, Long> unansweredSinceMillis = new ConcurrentHashMap<>();
 
-    /** The supplier tells whether a time daemon has set the machine's clock. */
-    public SampledClock(Clock machine, BooleanSupplier isSynchronized, Peers peers) {
+    /**
+     * @param isSynchronized whether a time daemon has set the machine's clock
+     * @param passedMillis a time that the cluster is known to have reached, so that a clock behind it is surely slow
+     */
+    public SampledClock(Clock machine, BooleanSupplier isSynchronized, LongSupplier passedMillis, Peers peers) {
+        this.passedMillis = passedMillis;
         this.peers = peers;
         this.machine = machine;
         leaps = new LeapGuard(machine.currentTimeMillis(), steadyMillis(), isSynchronized);
         peers.register(PeerMethod.CLOCK, _ -> CompletableFuture.completedFuture(encode(own())));
+        peers.register(
+                PeerMethod.CONFIRM_TIME,
+                millis -> CompletableFuture.completedFuture(Json.write(takeAsRight(Json.read(millis, Long.class)))));
     }
 
     @Override
     public OptionalLong agreedMillis(List<String> nodes) {
+        return agreedMillis(nodes, passedMillis.getAsLong());
+    }
+
+    @Override
+    public OptionalLong foundingMillis(List<String> nodes) {
+        return agreedMillis(nodes, Long.MAX_VALUE);
+    }
+
+    private OptionalLong agreedMillis(List<String> nodes, long passed) {
         ClockSample own = own();
         if (own.guardedLead() != own.wallLead()) {
             // The peer that contradicts the leap may have left this node's groups.
@@ -62,9 +87,11 @@ public final class SampledClock implements ClusterClock {
         if (last < 0 || (kept.isEmpty() && isNew(own) && awaitsFirstAnswer(nodes))) {
             return OptionalLong.empty();
         }
-        long lead = countedLeads(group, kept)[last];
-        if (showing(lead, group) >= majorityOf(nodes)) {
-            // The lower of two may be one slow clock's time, which must not become the time to keep.
+        long lead = countedLeads(group, kept, earliestCredibleLead(nodes, own, passed))[last];
+        // The lower of two may be one slow clock's time, and a node that has yet to start may have the only right
+        // clock.
+        boolean hasHeardAll = lastSamplesOf(nodes, own).count() == nodes.size();
+        if (showing(lead, group) >= majorityOf(nodes) && (hasHeardAll || !isNew(own))) {
             leaps.noteAgreed(lead);
         }
         return OptionalLong.of(own.atMillis() + lead);
@@ -82,7 +109,8 @@ public final class SampledClock implements ClusterClock {
             return RealTime.UNKNOWN;
         }
         OptionalLong kept = keptLead(nodes, own);
-        long reached = countedLeads(group, kept)[group.size() - majority];
+        long earliest = earliestCredibleLead(nodes, own, passedMillis.getAsLong());
+        long reached = countedLeads(group, kept, earliest)[group.size() - majority];
         long notPassed = Math.max(reached, sorted(group, ClockSample::wallLead)[majority - 1]);
         RealTime lead = kept.isPresent()
                 ? RealTime.at(Math.clamp(kept.getAsLong(), reached, notPassed))
@@ -123,6 +151,11 @@ public final class SampledClock implements ClusterClock {
         return samplesOf(nodes, own()).stream().allMatch(sample -> steadyMillis() + sample.guardedLead() >= millis);
     }
 
+    @Override
+    public boolean isOwnClockSet() {
+        return own().standing() == Standing.SYNCHRONIZED;
+    }
+
     /** From the nearest of these nodes' clocks, so that one wrong peer among several accuses no other node. */
     public ClockOffset offsetFrom(List<String> nodes) {
         return nodes.stream()
@@ -145,11 +178,33 @@ public final class SampledClock implements ClusterClock {
         samples.keySet().removeIf(removed);
     }
 
+    /** The operator's word counts as a group's agreement would. Returns whether this node's clock shows about that time. */
+    private boolean takeAsRight(long millis) {
+        ClockSample own = own();
+        boolean shown = Math.abs(own.atMillis() + own.guardedLead() - millis) <= TYPING_A_TIME.toMillis();
+        if (shown) {
+            leaps.noteAgreed(own.guardedLead());
+        }
+        return shown;
+    }
+
+    /** Of the nodes that have just started. Its node's silence does not take it back. The largest number if there is none. */
+    private long earliestCredibleLead(List<String> nodes, ClockSample own, long passed) {
+        return lastSamplesOf(nodes, own)
+                .filter(sample -> isNew(sample) && own.atMillis() + sample.guardedLead() >= passed)
+                .mapToLong(ClockSample::guardedLead)
+                .min()
+                .orElse(Long.MAX_VALUE);
+    }
+
+    private Stream<ClockSample> lastSamplesOf(List<String> nodes, ClockSample own) {
+        return nodes.stream().flatMap(node -> Stream.ofNullable(node.equals(peers.self()) ? own : samples.get(node)));
+    }
+
     /** The latest time that a node has carried on from an earlier agreement. Its silence does not take that back. */
     private OptionalLong keptLead(List<String> nodes, ClockSample own) {
-        return nodes.stream()
-                .map(node -> node.equals(peers.self()) ? own : samples.get(node))
-                .filter(sample -> sample != null && sample.standing() == Standing.BACKED)
+        return lastSamplesOf(nodes, own)
+                .filter(sample -> sample.standing() == Standing.BACKED)
                 .mapToLong(ClockSample::guardedLead)
                 .max();
     }
@@ -159,13 +214,16 @@ public final class SampledClock implements ClusterClock {
     }
 
     /** In ascending order. A node that has just started counts only as far as better clocks bear it out. */
-    private static long[] countedLeads(List<ClockSample> group, OptionalLong kept) {
+    private static long[] countedLeads(List<ClockSample> group, OptionalLong kept, long earliest) {
         OptionalLong set = group.stream()
                 .filter(sample -> sample.standing() == Standing.SYNCHRONIZED)
                 .mapToLong(ClockSample::guardedLead)
                 .max();
         return sorted(group, sample -> {
             long lead = sample.guardedLead();
+            if (kept.isEmpty() && isNew(sample) && lead - FAR_APART.toMillis() > earliest) {
+                return earliest;
+            }
             long better = kept.orElse(set.orElse(lead));
             return isNew(sample) && lead - better > LeapGuard.LEAP_MILLIS ? better : lead;
         });

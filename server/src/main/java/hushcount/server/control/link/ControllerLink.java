@@ -16,6 +16,7 @@ import hushcount.server.control.orders.OfflineOrders;
 import hushcount.server.control.orders.Protocol;
 import hushcount.server.control.orders.Protocol.Order;
 import hushcount.server.control.orders.Protocol.Outcome;
+import hushcount.server.control.state.ControllerState.AuditEntry;
 import hushcount.server.control.witness.Generations;
 import hushcount.server.control.witness.OutsideWitness;
 import hushcount.server.control.witness.StartCheck;
@@ -210,6 +211,18 @@ public final class ControllerLink implements ClusterView, ControllerClient, Auto
         return order(PeerMethod.STORE_CATALOGUE, catalogue);
     }
 
+    public CompletableFuture<byte[]> passWatermark(byte[] heard) {
+        return leader.watermark(heard);
+    }
+
+    public CompletableFuture<JsonNode> halt(Protocol.UnhonouredReceipt receipt) {
+        return order(PeerMethod.HALT_FOR_RECEIPT, receipt);
+    }
+
+    public CompletableFuture<JsonNode> audit(AuditEntry entry) {
+        return order(PeerMethod.AUDIT, entry);
+    }
+
     public CompletableFuture<JsonNode> offload(Protocol.Offload days) {
         return order(PeerMethod.OFFLOAD_DAYS, days);
     }
@@ -251,7 +264,7 @@ public final class ControllerLink implements ClusterView, ControllerClient, Auto
         if (seen != null) {
             witness.record(
                     new Witness.Request(seen.progress().accountedMinute(), Witness.Adopt.NONE, Generations.NONE));
-            orders.handOver(entry -> order(PeerMethod.AUDIT, entry));
+            orders.handOver(this::audit);
         }
         return rosters.heartbeat().dividedBy(rosters.confirmed() ? 2 : 5);
     }

@@ -75,6 +75,10 @@ final class LeaderCaller {
         return call(PeerMethod.STATUS, Protocol.NOTHING, PATIENCE, PATIENCE);
     }
 
+    CompletableFuture<byte[]> watermark(byte[] heard) {
+        return call(PeerMethod.WATERMARK, heard, QUICK.multipliedBy(2), PATIENCE);
+    }
+
     CompletableFuture<byte[]> order(int method, Object order) {
         return call(method, Json.write(order), PATIENCE, SLOW);
     }

@@ -1,5 +1,6 @@
 package hushcount.server.control.link;
 
+import hushcount.env.Environment;
 import hushcount.privacy.Prices;
 import hushcount.server.admin.Refusal;
 import hushcount.server.admin.Ticket;
@@ -9,10 +10,12 @@ import hushcount.server.catalogue.SharedFiles;
 import hushcount.server.control.orders.Protocol;
 import hushcount.server.control.quorum.Quorum;
 import hushcount.server.store.DiskGuard;
+import hushcount.server.view.RealTime;
 import hushcount.server.view.View;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
@@ -21,7 +24,11 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the catalogue as a shared file, which the controller names once most of its nodes have it. */
-public record SharedCatalogue(SharedFiles files, ControllerLink controller, DiskGuard disk) implements CatalogueStore {
+public record SharedCatalogue(Environment env, SharedFiles files, ControllerLink controller, DiskGuard disk)
+        implements CatalogueStore {
+    private static final Duration FOR_THE_PLAN = Duration.ofSeconds(20);
+    private static final Duration BETWEEN_LOOKS = Duration.ofMillis(100);
+
     @Override
     public Optional<CheckedFile> content(String id) {
         return files.content(id);
@@ -66,7 +73,9 @@ public record SharedCatalogue(SharedFiles files, ControllerLink controller, Disk
             throws IOException {
         Path path = files.draft();
         try {
-            View before = controller.freshView().join();
+            View before = restoredFrom == null
+                    ? viewAfterPlanning()
+                    : controller.freshView().join();
             boolean expectsNoEditions =
                     restoredFrom == null && before.schedule().frozenCatalogues().isEmpty();
 
@@ -89,5 +98,23 @@ public record SharedCatalogue(SharedFiles files, ControllerLink controller, Disk
         } finally {
             Files.deleteIfExists(path);
         }
+    }
+
+    /** Most plans take moments, and the controller refuses a change meanwhile. */
+    private View viewAfterPlanning() {
+        long deadline = env.nanoTime() + FOR_THE_PLAN.toNanos();
+        View view = controller.freshView().join();
+        while (isBeingPlanned(view)
+                && env.nanoTime() - deadline < 0
+                && !Thread.currentThread().isInterrupted()) {
+            env.parkNanos(BETWEEN_LOOKS.toNanos());
+            view = controller.freshView().join();
+        }
+        return view;
+    }
+
+    private boolean isBeingPlanned(View view) {
+        RealTime now = controller.clusterTime(view, env);
+        return now.isKnown() && view.plansWithCatalogueAt(now.latestMillis());
     }
 }

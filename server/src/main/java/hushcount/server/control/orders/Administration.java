@@ -5,10 +5,12 @@ import hushcount.formats.Minutes;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.admin.DayBackups;
 import hushcount.server.admin.Refusal;
+import hushcount.server.catalogue.CatalogueStore;
 import hushcount.server.control.placement.CellPlanner;
 import hushcount.server.control.placement.NodePool;
 import hushcount.server.control.placement.Placements;
 import hushcount.server.control.placement.PriceCopies;
+import hushcount.server.control.placement.SharedFileCopies;
 import hushcount.server.control.release.Agreement;
 import hushcount.server.control.release.Calendar;
 import hushcount.server.control.release.CutOffEnds;
@@ -89,7 +91,8 @@ public record Administration(
             case AdminRequest.EndMaintenance(List<String> nodes) -> new Maintenance(state, nodeReports).end(nodes);
             case AdminRequest.ShowMaintenance() -> unchanged(new Maintenance(state, nodeReports).describe());
             case AdminRequest.AddIncident(Incident incident) -> new Incidents(state).add(incident);
-            case AdminRequest.RemoveIncident(Incident incident) -> new Incidents(state).remove(incident);
+            case AdminRequest.RemoveIncident(Incident incident) ->
+                new Incidents(state).removeWithSources(incident, nowMillis);
             case AdminRequest.CheckImport(LocalDate from, LocalDate to) ->
                 unchanged(new Imports(state).outlook(from, to));
             case AdminRequest.ListIncidents() -> new Incidents(state).list();
@@ -98,8 +101,9 @@ public record Administration(
             case AdminRequest.GiveUpDays() -> giveUpDays();
             case AdminRequest.DeclareLost order -> declareLost(order);
             case AdminRequest.DeclareMoved() -> declareMoved();
-            case AdminRequest.SkipStoreCheck() -> new StoreOrders(state, nodeReports).skipCheck();
+            case AdminRequest.SkipStoreCheck() -> new StoreOrders(state, nodeReports).skipCheck(nowMillis);
             case AdminRequest.TakeOverStore(int from) -> new StoreOrders(state, nodeReports).takeOver(from);
+            case AdminRequest.DeclareRehearsal() -> new StoreOrders(state, nodeReports).declareRehearsal();
             case AdminRequest.Claim _ -> claim();
             case AdminRequest.Begin() -> begin();
             case AdminRequest.AbandonDay order -> abandon(order);
@@ -128,13 +132,14 @@ public record Administration(
         if (order.shardsAreIn() && backup.longerIn(state.schedule()).isPresent()) {
             return new StoreOrders(state, nodeReports).cutBackTo(backup);
         }
-        ControllerState next = backup.restoreInto(state);
+        ControllerState next = backup.shownIfWhole(state, backup.restoreInto(state), order.shardsAreIn());
         if (backup.replacesClosingIn(state) && !order.shardsAreIn()) {
             throw new Refusal(
                     DayBackups.SHARDS_FIRST,
                     "The cluster keeps its shorter " + day + " until every counter shard of the longer one is in.");
         }
-        return new Decision(next, "restore " + day, Map.of("restored", day));
+        boolean isHidden = backup.day().number() < next.schedule().firstReadableDay();
+        return new Decision(next, isHidden ? null : "restore " + day, Map.of("restored", day));
     }
 
     public Decision store(Protocol.NewCatalogue order) {
@@ -142,6 +147,9 @@ public record Administration(
         Instant restored = order.restoredFrom();
         if (old != null && restored != null && !restored.isAfter(old.stored())) {
             return unchanged(Map.of());
+        }
+        if (restored == null && old != null && !old.file().equals(order.file()) && isBeingPlannedWithCatalogue()) {
+            throw new Refusal(503, CatalogueStore.BEING_PLANNED + " Send it again in a minute.");
         }
         if (order.expectsNoEditions() && !state.schedule().frozenCatalogues().isEmpty()) {
             throw new Refusal(
@@ -156,6 +164,14 @@ public record Administration(
                         ? null
                         : (restored == null ? "store" : "restore") + " the catalogue " + order.file(),
                 Map.of());
+    }
+
+    /** A catalogue that no planner has any more may be replaced, or the day would go without one. */
+    private boolean isBeingPlannedWithCatalogue() {
+        return state.view().plansWithCatalogueAt(nowMillis)
+                && !new SharedFileCopies(state, nodeReports)
+                        .plannersWithCatalogue()
+                        .isEmpty();
     }
 
     public Decision backUp(Genesis genesis) {
@@ -310,6 +326,9 @@ public record Administration(
         if (!next.schedule().lost().equals(LostDays.NONE)) {
             next = next.with(next.schedule().withLostDaysGivenUp());
         }
+        if (next.schedule().firstReadableDay() > next.schedule().firstRetainedDay()) {
+            next = next.with(next.schedule().readableFrom(0));
+        }
         return next.equals(state) ? unchanged(answer) : new Decision(next, "give-up-days", answer);
     }
 
@@ -380,13 +399,16 @@ public record Administration(
         if (state.progress().without(Progress.Hold.UNBEGUN).halted()) {
             throw new Refusal(409, "The cluster is halted for another reason, which `hushcount status` gives.");
         }
-        return new Decision(state.progress().halted() ? Calendar.begin(state) : state, "begin", Map.of("begun", true));
+        return new Decision(
+                state.progress().halted() ? OperatorsWord.takenUntil(nowMillis, Calendar.begin(state)) : state,
+                "begin",
+                Map.of("begun", true));
     }
 
     private Decision declareMoved() {
         Progress moved = state.progress().without(Progress.Hold.COPIED).without(Progress.Hold.UNVOUCHED);
         return new Decision(
-                state.progress().copied() ? state.with(moved) : state,
+                state.progress().copied() ? OperatorsWord.takenUntil(nowMillis, state.with(moved)) : state,
                 "declare-moved",
                 Map.of("halted", moved.halted()));
     }
@@ -433,12 +455,14 @@ public record Administration(
         ControllerState saved = Savepoints.fallBack(state, nodeReports);
         Publication kept = saved.progress().published();
         if (kept == null || kept.equals(state.progress().published())) {
-            return new Decision(Calendar.abandon(state, last, usable), "abandon-day " + named, answer);
+            // If it spares today, only the operator says that the lost cluster did not run on.
+            ControllerState abandoned = OperatorsWord.takenUntil(nowMillis, Calendar.abandon(state, last, usable));
+            return new Decision(OperatorsWord.afterLostController(abandoned), "abandon-day " + named, answer);
         }
         Map<String, String> withLoss = new HashMap<>(answer);
         withLoss.put("lost_after", Minutes.format(kept.minute()));
         return new Decision(
-                CutOffEnds.note(state, Calendar.abandon(saved, last, usable)),
+                OperatorsWord.afterLostController(CutOffEnds.note(state, Calendar.abandon(saved, last, usable))),
                 "abandon-day " + named + ", losing the releases after " + Minutes.format(kept.minute()),
                 withLoss);
     }
@@ -462,11 +486,6 @@ public record Administration(
         Map<String, Object> answer = describe(token);
         if (tokens().anyMatch(token::equals)) {
             return unchanged(answer);
-        }
-        if (token.takesScopeFromClaims() && state.topology().roster().level().admitsRelease5()) {
-            throw new Refusal(
-                    409,
-                    "A scope from a claim needs a finished upgrade. Run 'hushcount admin upgrade finalize' first.");
         }
         if (tokens().anyMatch(token::clashesWith)) {
             throw new Refusal(409, "There is a token with that name or secret already.");

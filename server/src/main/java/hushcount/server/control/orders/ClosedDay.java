@@ -82,6 +82,17 @@ public record ClosedDay(Day day, int firstMinute) {
         return CounterPlanner.grow(retaining, day.counterShards()).with(next);
     }
 
+    /** A day that had expired stays so for readers until its shards are in, since every period that reaches it would fail meanwhile. */
+    ControllerState shownIfWhole(ControllerState before, ControllerState restored, boolean shardsAreIn) {
+        int readable = before.schedule().firstReadableDay();
+        int wanted = shardsAreIn ? day.number() : readable;
+        return day.number() >= readable
+                        || wanted == restored.schedule().firstReadableDay()
+                        || before.topology().roster().level().admitsRelease6()
+                ? restored
+                : restored.with(restored.schedule().readableFrom(wanted));
+    }
+
     public Publication closing() {
         return Objects.requireNonNull(day.closing());
     }

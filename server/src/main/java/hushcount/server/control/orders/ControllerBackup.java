@@ -46,6 +46,7 @@ import org.jspecify.annotations.Nullable;
  * @param revoked as in {@link ControllerState}
  * @param formerRetention null in backups from before 5.0.0, where it is unknown
  * @param incidents none below level 6
+ * @param daysOnWord as in {@link Schedule}
  */
 public record ControllerBackup(
         Instant taken,
@@ -64,13 +65,15 @@ public record ControllerBackup(
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Instant joinSecretsFrom,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> revoked,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable FormerRetention formerRetention,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Incident> incidents) {
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Incident> incidents,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Integer> daysOnWord) {
     /** Releases before 5.0.0 forgot a revocation after so many more. */
     private static final int ONCE_KEPT_REVOCATIONS = 5000;
 
     public ControllerBackup {
         revoked = Objects.requireNonNullElse(revoked, List.of());
         incidents = Objects.requireNonNullElse(incidents, List.of());
+        daysOnWord = Objects.requireNonNullElse(daysOnWord, List.of());
         nodes = Objects.requireNonNullElse(nodes, List.of());
         leavingNodes = Objects.requireNonNullElse(leavingNodes, List.of());
     }
@@ -104,7 +107,8 @@ public record ControllerBackup(
                 state.topology().roster().certifiedFrom().get(AddressBook.JOIN_SECRETS),
                 List.copyOf(revoking.revoked()),
                 Retention.former(state).orElse(FormerRetention.NONE),
-                state.schedule().incidents());
+                state.schedule().incidents(),
+                state.schedule().daysOnWord());
     }
 
     /**
@@ -129,6 +133,7 @@ public record ControllerBackup(
                 .merged()
                 .map(next::with)
                 .orElse(next);
+        next = OperatorsWord.onRecord(next, daysOnWord);
         next = ExpiryGuard.afterRestoring(taken, withJoinSecretsRetired(withEarlierDaysInDoubt(next)), nowMillis);
         Progress claimed = state.progress().without(Progress.Hold.UNCLAIMED);
         boolean settingsReturn = !policy.settings().equals(state.policy().settings());
@@ -201,9 +206,8 @@ public record ControllerBackup(
                 amended.store() == null && state.schedule().days().stream().anyMatch(Day::offloaded)
                         ? amended.withStore(old.settings().store())
                         : amended;
-        Policy newer = merged.with(
-                restored.withLateness(state.topology().roster().level().admitted(restored.lateness())),
-                amended.equals(settings) ? settingsChanged : settingsChanged.plusMillis(1));
+        Policy newer =
+                merged.with(restored, amended.equals(settings) ? settingsChanged : settingsChanged.plusMillis(1));
         FormerRetention former = Objects.requireNonNullElse(formerRetention, Retention.unknownBefore(settingsChanged));
         return former.equals(FormerRetention.NONE) ? newer : newer.with(former);
     }
@@ -270,9 +274,7 @@ public record ControllerBackup(
         for (Token token : laterChanges < ONCE_KEPT_REVOCATIONS ? tokens : List.<Token>of()) {
             // The name of a token that is only spared comes free with the next restore.
             boolean waits = spared != null && ended.contains(spared) && token.clashesWith(spared);
-            boolean isTooNew = token.takesScopeFromClaims()
-                    && state.topology().roster().level().admitsRelease5();
-            if (!waits && !isTooNew && !ended.contains(token)) {
+            if (!waits && !ended.contains(token)) {
                 Stream.of(token, token.setApart())
                         .filter(named -> merged.stream().noneMatch(named::clashesWith))
                         .findFirst()

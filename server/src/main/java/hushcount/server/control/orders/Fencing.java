@@ -5,12 +5,10 @@ import hushcount.server.admin.Refusal;
 import hushcount.server.control.reports.Heartbeat;
 import hushcount.server.control.reports.NodeReports;
 import hushcount.server.control.state.ControllerState;
-import hushcount.server.identity.NodeAddress;
 import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
 import hushcount.server.view.Cells;
 import hushcount.server.view.LedgerShard;
-import hushcount.server.view.Level;
 import hushcount.server.view.Progress;
 import hushcount.server.view.Roster;
 import java.time.Duration;
@@ -40,15 +38,6 @@ public record Fencing(Peers peers, ControllerState state, NodeReports nodeReport
         List<String> holders = holdersWrittenOffIn(ruling.next());
         if (holders.isEmpty()) {
             return ruling;
-        }
-        List<String> tooOld = runningNodesWithoutFence();
-        if (!tooOld.isEmpty()) {
-            return Ruling.refused(
-                    state,
-                    new Refusal(
-                            409,
-                            "These nodes run a release that cannot be told to stop acknowledging events: "
-                                    + String.join(", ", tooOld) + ". Upgrade or stop them first."));
         }
         Optional<Ruling> waiting = awaitSuspensionOf(holders);
         if (waiting.isPresent()) {
@@ -84,19 +73,6 @@ public record Fencing(Peers peers, ControllerState state, NodeReports nodeReport
         return suspended.keySet().removeIf(nodeReports::up)
                 ? Optional.of(state.withNext(roster.withSuspended(suspended)))
                 : Optional.empty();
-    }
-
-    /** Such a node could not read of a fence or a suspension either, so it matters even if it holds none of the ledgers. */
-    private List<String> runningNodesWithoutFence() {
-        return state.topology().roster().nodes().stream()
-                .map(NodeAddress::id)
-                .filter(node -> nodeReports.up(node)
-                        && nodeReports
-                                .report(node)
-                                .filter(report ->
-                                        Level.at(report.release().newestLevel()).admitsRelease5())
-                                .isPresent())
-                .toList();
     }
 
     private Optional<Ruling> awaitSuspensionOf(List<String> holders) {

@@ -32,6 +32,7 @@ public record HaltRules(Administration admin, boolean awaitsStore) {
                     AdminRequest.DeclareLost _,
                     AdminRequest.SkipStoreCheck _,
                     AdminRequest.TakeOverStore _,
+                    AdminRequest.DeclareRehearsal _,
                     AdminRequest.GiveUp _,
                     AdminRequest.GiveUpDays _,
                     AdminRequest.AddNode _,

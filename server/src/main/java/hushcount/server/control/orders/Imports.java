@@ -152,9 +152,6 @@ record Imports(ControllerState state) {
 
     private void requireFree(int day, SpentBudget spent) {
         String name = Minutes.formatDay(day);
-        if (state.topology().roster().level().admitsRelease5()) {
-            throw new Refusal(409, "Imports need a finished upgrade. Run 'hushcount admin upgrade finalize' first.");
-        }
         if (spent.byDay().containsKey(day) || day >= state.view().firstLiveDay()) {
             throw new Refusal(
                     409,

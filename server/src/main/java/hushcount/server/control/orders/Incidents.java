@@ -4,6 +4,7 @@ import hushcount.server.admin.Refusal;
 import hushcount.server.control.orders.Administration.Decision;
 import hushcount.server.control.state.ControllerState;
 import hushcount.server.control.state.ControllerState.AuditEntry;
+import hushcount.server.control.state.Source;
 import hushcount.server.view.Incident;
 import java.time.Instant;
 import java.util.Comparator;
@@ -26,9 +27,6 @@ record Incidents(ControllerState state) {
     private static final String REMOVE = "remove-incident ";
 
     Decision add(Incident incident) {
-        if (state.topology().roster().level().admitsRelease5()) {
-            throw new Refusal(409, "Incidents need a finished upgrade. Run 'hushcount admin upgrade finalize' first.");
-        }
         if (incident.firstMinute() < 0
                 || incident.firstMinute() > incident.lastMinute()
                 || incident.lastMinute() == Integer.MAX_VALUE) {
@@ -53,15 +51,35 @@ record Incidents(ControllerState state) {
                 REMOVE + incident.spelt());
     }
 
+    /** An operator who removes the mark of a source that stays behind says that it has gone for good, or has nothing to send. */
+    Decision removeWithSources(Incident incident, long nowMillis) {
+        Decision removal = remove(incident);
+        if (removal.action() == null || !incident.where().isEmpty()) {
+            return removal;
+        }
+        LateMinutes late = new LateMinutes(state);
+        List<Source> kept = state.sources().stream()
+                .filter(source -> source.isResting()
+                        || late.since(source.passedMillis(), nowMillis)
+                                .filter(again -> again.overlaps(incident.firstMinute(), incident.lastMinute()))
+                                .isEmpty())
+                .toList();
+        return new Decision(removal.next().withSources(kept), removal.action(), removal.answer());
+    }
+
     Decision list() {
         return new Decision(state, null, Map.of("incidents", state.schedule().incidents()));
     }
 
     /** For a loss that the cluster knows of by itself, which no limit may keep unmarked. */
     ControllerState note(Incident incident) {
-        return state.topology().roster().level().admitsRelease5()
-                ? state
-                : become(allWith(incident), "").next();
+        return replace(List.of(), incident);
+    }
+
+    /** The same, for one that covers some others. */
+    ControllerState replace(List<Incident> covered, Incident incident) {
+        Stream<Incident> others = state.schedule().incidents().stream().filter(other -> !covered.contains(other));
+        return become(inOrder(Stream.concat(others, Stream.of(incident))), "").next();
     }
 
     /**
@@ -69,9 +87,6 @@ record Incidents(ControllerState state) {
      * the two audit logs tell apart. So this must come before they are merged.
      */
     ControllerState restore(List<Incident> saved, List<AuditEntry> savedAudit) {
-        if (state.topology().roster().level().admitsRelease5()) {
-            return state;
-        }
         List<Incident> own = state.schedule().incidents();
         Stream<Incident> kept = own.stream()
                 .filter(incident -> saved.contains(incident) || !wasRemoved(incident, state.audit(), savedAudit));

@@ -3,21 +3,19 @@ package hushcount.server.control.orders;
 import hushcount.formats.Minutes;
 import hushcount.server.control.reports.NodeReports;
 import hushcount.server.control.state.ControllerState;
-import hushcount.server.settings.Lateness;
 import hushcount.server.view.Incident;
 import hushcount.server.view.LedgerShard;
 import hushcount.server.view.Progress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.IntSummaryStatistics;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Adds an {@link Incident} for the minutes in which a ledger shard could take no events, if those events are late by the time that
@@ -29,16 +27,11 @@ import java.util.stream.IntStream;
  * <p>A shard seals no minute while it has no leader. So the minutes of an outage are still unpublished when it ends, and a new leader
  * of the controller, which remembers nothing, counts from the first of them. It marks too much if releases were withheld for another
  * reason, and never too little.
+ *
+ * <p>Minutes that the clock skips are an outage too. Either the machines were suspended, or the clock is or was wrong, and in each case
+ * those minutes are published without their events.
  */
 public final class Outages {
-    /** The first unpublished minute of a healthy cluster may have begun almost this long ago. */
-    private static final long SHORTEST_MILLIS = Duration.ofMinutes(2).toMillis();
-
-    private static final long RECONNECT_MILLIS = Duration.ofMinutes(1).toMillis();
-
-    /** Producers are taken to send their backlog in order, this many times as fast as it arose. A cluster is sized for such a spike. */
-    private static final int CATCH_UP_SPEED = 3;
-
     /** A shorter outage's backlog is sent within minutes. */
     private static final long LONG_MILLIS = Duration.ofMinutes(30).toMillis();
 
@@ -52,14 +45,11 @@ public final class Outages {
     /** By shard, the cluster's time when this leader last saw that it could take events. */
     private Map<Integer, Long> lastOpenMillis = Map.of();
 
-    /** The last look at which the nodes agreed on the time, by that time and by the steady clock. */
+    /** The last look at which the nodes agreed on the time. */
     private long lastLookMillis;
 
-    private long lastLookSteadyMillis;
-
     /** Must precede every publication, so that no minute is read before it has its mark. */
-    public Optional<ControllerState> mark(
-            ControllerState state, NodeReports nodeReports, OptionalLong agreedMillis, long steadyMillis) {
+    public Optional<ControllerState> mark(ControllerState state, NodeReports nodeReports, OptionalLong agreedMillis) {
         Progress progress = state.progress();
         // A test clock skips hours on purpose.
         if (progress.testClockMillis() != 0 || agreedMillis.isEmpty()) {
@@ -73,12 +63,8 @@ public final class Outages {
         for (LedgerShard shard : state.topology().ledgers()) {
             long lastOpen = lastOpenMillis.getOrDefault(shard.id(), lastLookMillis);
             long since = Math.max(lastOpen, Minutes.startMillis(progress.nextMinute()));
-            if (lastOpen == lastLookMillis && lastOpen != 0) {
-                // The minutes that a clock skips while the shard is open took no time, so nobody listened in them.
-                since = Math.max(since, now - (steadyMillis - lastLookSteadyMillis));
-            }
             boolean isOpen = dayIsOpen && nodeReports.isLed(shard);
-            if (now - since >= SHORTEST_MILLIS) {
+            if (now - since >= LateMinutes.SHORTEST_MILLIS) {
                 // A leader may seal some minutes and be gone again before it has reported. Those cannot wait for the
                 // next one.
                 outages.add(new Outage(since, isOpen ? Minutes.of(now) : progress.firstUnagreedMinute() - 1, isOpen));
@@ -87,7 +73,6 @@ public final class Outages {
         }
         lastOpenMillis = open;
         lastLookMillis = now;
-        lastLookSteadyMillis = steadyMillis;
         ControllerState next = state;
         for (Outage outage : outages) {
             backlogs.removeIf(backlog -> backlog.reopenedMillis <= outage.sinceMillis);
@@ -112,7 +97,7 @@ public final class Outages {
             return state;
         }
         Incident incident = new Incident(first, outage.lastMinute, Map.of());
-        backlogs.add(new Backlog(incident, nowMillis, sentAt(nowMillis, outage, nowMillis)));
+        backlogs.add(new Backlog(incident, nowMillis, LateMinutes.sentAt(nowMillis, outage.sinceMillis, nowMillis)));
         return new Incidents(state).note(incident);
     }
 
@@ -127,41 +112,33 @@ public final class Outages {
         return next;
     }
 
-    private static long sentAt(long happenedMillis, Outage outage, long nowMillis) {
-        return nowMillis + RECONNECT_MILLIS + (happenedMillis - outage.sinceMillis) / CATCH_UP_SPEED;
+    /** Makes one incident of these minutes and the lasting ones of all keys that they touch. */
+    ControllerState markForGood(ControllerState state, Incident late) {
+        if (isMarkedForGood(state, late.firstMinute(), late.lastMinute())) {
+            return state;
+        }
+        List<Incident> touched = lasting(state)
+                .filter(known -> known.overlaps(late.firstMinute() - 1, late.lastMinute() + 1))
+                .toList();
+        Incident joined = touched.stream().reduce(late, Incident::spanning);
+        backlogs.removeIf(backlog -> backlog.incident.equals(joined));
+        return new Incidents(state).replace(touched, joined);
     }
 
     private boolean isMarkedForGood(ControllerState state, int first, int last) {
+        return lasting(state).anyMatch(known -> known.firstMinute() <= first && known.lastMinute() >= last);
+    }
+
+    private Stream<Incident> lasting(ControllerState state) {
         return state.schedule().incidents().stream()
-                .filter(known -> backlogs.stream().noneMatch(backlog -> backlog.incident.equals(known)))
-                .anyMatch(
-                        known -> known.where().isEmpty() && known.firstMinute() <= first && known.lastMinute() >= last);
+                .filter(known -> known.where().isEmpty())
+                .filter(known -> backlogs.stream().noneMatch(backlog -> backlog.incident.equals(known)));
     }
 
     private ControllerState withLateMinutes(ControllerState state, Outage outage, long nowMillis) {
-        long sinceMillis = outage.sinceMillis;
-        IntSummaryStatistics late = IntStream.rangeClosed(Minutes.of(sinceMillis), outage.lastMinute)
-                .filter(minute -> {
-                    long happened = Math.max(sinceMillis, Minutes.startMillis(minute));
-                    long sent = sentAt(happened, outage, nowMillis);
-                    return sent - happened > latenessAt(state, sent).toMillis();
-                })
-                .summaryStatistics();
-        if (late.getCount() == 0 || isMarkedForGood(state, late.getMin(), late.getMax())) {
-            return state;
-        }
-        Incident incident = new Incident(late.getMin(), late.getMax(), Map.of());
-        backlogs.removeIf(backlog -> backlog.incident.equals(incident));
-        return new Incidents(state).note(incident);
-    }
-
-    private static Duration latenessAt(ControllerState state, long millis) {
-        return state.schedule()
-                .day(Minutes.day(Minutes.of(millis)))
-                .map(day -> day.ordered().parameters().keepsIdsAllDay()
-                        ? day.lateness()
-                        : Lateness.of(day.lateness().limit()))
-                .orElse(state.policy().settings().lateness())
-                .at(millis);
+        return new LateMinutes(state)
+                .whenSent(outage.sinceMillis, outage.lastMinute, nowMillis)
+                .map(late -> markForGood(state, late))
+                .orElse(state);
     }
 }

@@ -10,6 +10,7 @@ import hushcount.server.admin.Ticket;
 import hushcount.server.identity.Token;
 import hushcount.server.peer.PeerMethod;
 import java.time.Instant;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -62,6 +63,16 @@ public final class Protocol {
 
             @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_DEFAULT)
             boolean expectsNoEditions) {}
+
+    /**
+     * Only a node that has opened the receipt may ask.
+     *
+     * @param version of the view that the receipt was issued under
+     * @param minute the newest release in that view
+     * @param lostLedgers the shards whose history lacks the receipt's place, each with its last rescue at that time
+     */
+    public record UnhonouredReceipt(
+            String producer, String run, long version, int minute, Map<Integer, Long> lostLedgers) {}
 
     /** Only a node that has found these days whole in the object store may ask. */
     public record Offload(long scheduleVersion, Set<Integer> days) {}

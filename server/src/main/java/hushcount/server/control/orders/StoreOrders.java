@@ -63,6 +63,20 @@ public record StoreOrders(ControllerState state, NodeReports nodeReports) {
                 Map.of("taken_over", true));
     }
 
+    /** Until the upgrade ends, every cluster that lacks its folder passes for a rehearsal. */
+    Decision declareRehearsal() {
+        StoreWriter own = state.schedule().writer();
+        if (own == null || state.schedule().store() == null || state.progress().halted()) {
+            throw new Refusal(409, "Only a cluster that has a store and is not halted can be declared a rehearsal.");
+        }
+        return new Decision(
+                own.rehearses() || state.topology().roster().level().admitsRelease6()
+                        ? state
+                        : state.with(state.schedule().withWriter(own.rehearsing())),
+                "declare-rehearsal",
+                Map.of("rehearsal", true));
+    }
+
     /** So that it acknowledges no event that it cannot publish. 6.0.0 cannot read the hold, so until the upgrade ends only releases wait. */
     public Optional<ControllerState> haltAsReplaced() {
         return state.topology().roster().level().admitsRelease6()
@@ -146,9 +160,12 @@ public record StoreOrders(ControllerState state, NodeReports nodeReports) {
         return new Decision(state.with(old.withDays(old.firstMinute(), days)), null, "");
     }
 
-    /** It changes nothing but the audit log. The leader carries it out. */
-    Decision skipCheck() {
-        return new Decision(state.with(state.policy()), "skip-store-check", Map.of("skipped", true));
+    /** It is only put on record here. The leader carries it out. */
+    Decision skipCheck(long nowMillis) {
+        return new Decision(
+                OperatorsWord.takenUntil(nowMillis, state.with(state.policy())),
+                "skip-store-check",
+                Map.of("skipped", true));
     }
 
     /** The store may go only once the nodes have reported a copy of every day. */

@@ -91,11 +91,12 @@ public record CounterPlanner(ControllerState state, NodeReports nodeReports, Nod
                             mover.repair(asIfFinished(placement), cargo(placement))
                                     .target()));
         }
+        LeadMemory leads = new LeadMemory(state.topology().ledgers(), nodeReports);
         boolean catchesUp = MassRestart.isUnderWay(state.topology(), nodeReports);
         for (int shard = 0; shard < placements.size(); shard++) {
             Placement placement = placements.get(shard);
             if (losesNothingByMoving(shard, placement.members())) {
-                Placement relieved = mover.relieve(placement, cargo(placement), pool.forecast()::staysShortOfMemory);
+                Placement relieved = relieveMemory(placement, mover, leads);
                 placements.set(
                         shard,
                         catchesUp
@@ -106,6 +107,20 @@ public record CounterPlanner(ControllerState state, NodeReports nodeReports, Nod
             }
         }
         return List.copyOf(placements);
+    }
+
+    /** The copy would push the taker's listeners out of its memory unless they still fit. That is worth it only if events would stop. */
+    private Placement relieveMemory(Placement placement, Mover mover, LeadMemory leads) {
+        Cargo cargo = cargo(placement);
+        return mover.relieve(
+                placement,
+                cargo,
+                pool.forecast()::staysShortOfMemory,
+                (from, to) -> leads.spareBytes(to) >= cargo.needed().memoryBytes()
+                        || nodeReports
+                                .report(from)
+                                .filter(report -> report.memory().critical())
+                                .isPresent());
     }
 
     /** A release needs two copies, so one that is behind on a slow node would hold it up as soon as another is lost. */

@@ -1,5 +1,6 @@
 package hushcount.server.control.placement;
 
+import hushcount.server.admin.NodeReport;
 import hushcount.server.admin.NodeReport.LedgerCopy;
 import hushcount.server.control.reports.NodeReports;
 import hushcount.server.identity.NodeAddress;
@@ -14,7 +15,7 @@ import java.util.stream.Collectors;
 
 /**
  * How the ledger shards that each node leads fit its memory, now and after a failure. Only a leader needs its listeners in
- * memory. If they do not fit, its slots take turns on the disk, which costs time but no event.
+ * memory. If they do not fit, it reads excerpts from the disk, which costs time but no event.
  */
 public final class LeadMemory {
     /** A node or a zone, which may have the same name. */
@@ -49,9 +50,15 @@ public final class LeadMemory {
         return spareBytes(node) < 0;
     }
 
+    /** A failure brings load, so this does not count on memory that a small heap leaves free for now. */
     public boolean wouldBeShortAfterAFailureOn(String node) {
-        return inheritedBytes.getOrDefault(node, Map.of()).values().stream()
-                .anyMatch(bytes -> bytes > spareBytes(node));
+        long roomWhenBusy = nodeReports
+                .report(node)
+                .map(NodeReport::memory)
+                .map(memory -> new MemoryShares(memory.shareBytes()).roomWhenBusy() - memory.counterBytes())
+                .orElse(0L);
+        long spare = Math.min(spareBytes(node), roomWhenBusy - ledBytes.getOrDefault(node, 0L));
+        return inheritedBytes.getOrDefault(node, Map.of()).values().stream().anyMatch(bytes -> bytes > spare);
     }
 
     /** The preferred leader while it works, since the lead is then on its way there, and otherwise the one that stands in. */

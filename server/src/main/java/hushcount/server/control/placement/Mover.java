@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -161,13 +162,14 @@ final class Mover {
     }
 
     /** Moves that member's copy to any node with room to spare, even if the zones or the loads become less even. */
-    private Placement moveOff(Placement placement, String from, Cargo cargo) {
+    private Placement moveOff(Placement placement, String from, Cargo cargo, Predicate<String> mayTake) {
         List<String> staying = without(placement.target(), from);
         return isSteady(placement) && departures.getOrDefault(from, 0) < throttle.reliefs()
                 ? loads.best(
                                 staying,
                                 node -> !node.equals(from)
                                         && !nodeReports.isPassedOver(node)
+                                        && mayTake.test(node)
                                         && forecast.fitsEasily(node, cargo.needed())
                                         && arrivals.getOrDefault(node, 0) < throttle.reliefs())
                         .map(node -> start(placement, new Move(staying, node), cargo))
@@ -177,10 +179,15 @@ final class Mover {
 
     /** The same for the first member that is short of room. */
     Placement relieve(Placement placement, Cargo cargo, Predicate<String> isShort) {
+        return relieve(placement, cargo, isShort, (_, _) -> true);
+    }
+
+    /** @param helps whether a move from the first node to the second would */
+    Placement relieve(Placement placement, Cargo cargo, Predicate<String> isShort, BiPredicate<String, String> helps) {
         return placement.target().stream()
                 .filter(isShort)
                 .findFirst()
-                .map(from -> moveOff(placement, from, cargo))
+                .map(from -> moveOff(placement, from, cargo, to -> helps.test(from, to)))
                 .orElse(placement);
     }
 

@@ -6,11 +6,15 @@ import hushcount.server.control.placement.Mover.Throttle;
 import hushcount.server.control.reports.NodeReports;
 import hushcount.server.control.state.ControllerState;
 import hushcount.server.control.state.Duty;
+import hushcount.server.control.state.Shift;
 import hushcount.server.identity.NodeAddress;
 import hushcount.server.view.Cells;
 import hushcount.server.view.Roster;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /** Which nodes may be given copies, and which should lose theirs. */
 public final class NodePool {
@@ -77,11 +81,27 @@ public final class NodePool {
         return forecast;
     }
 
+    /**
+     * The records that still hold. Work shifts within a cell, so what its nodes gave and took adds up to nothing. If it does not, as when one
+     * has left, the rest could never be given back. They are dropped, and a node that is still slow is found again.
+     */
+    List<Shift> shifts() {
+        Function<Shift, List<?>> account = shift -> List.of(cells.cellOf(shift.node()), shift.duty());
+        List<Shift> present = state.policy().shifts().stream()
+                .filter(shift -> cells.cellOf(shift.node()) != Cells.NONE)
+                .toList();
+        Map<List<?>, Double> sums =
+                present.stream().collect(Collectors.groupingBy(account, Collectors.summingDouble(Shift::given)));
+        return present.stream()
+                .filter(shift -> Math.abs(sums.getOrDefault(account.apply(shift), 0.0)) <= Loads.TOLERANCE)
+                .toList();
+    }
+
     /** With no shard counted yet. What the {@link ShiftPlanner} has moved counts where it came from, so evening out does not undo that. */
     Loads loads(Duty duty) {
         Loads loads = new Loads(forShards, cells, sizes);
         double evenWeight = duty.evenWeight(state.topology());
-        state.policy().shifts().stream()
+        shifts().stream()
                 .filter(shift -> shift.duty() == duty)
                 .forEach(shift -> loads.add(shift.node(), shift.given() * evenWeight));
         return loads;

@@ -6,7 +6,6 @@ import hushcount.server.control.reports.NodeReports;
 import hushcount.server.control.state.ControllerState;
 import hushcount.server.control.state.Duty;
 import hushcount.server.control.state.Shift;
-import hushcount.server.view.Cells;
 import hushcount.server.view.LedgerShard;
 import hushcount.server.view.Placement;
 import hushcount.server.view.Topology;
@@ -94,9 +93,7 @@ final class ShiftPlanner {
         this.cargo = cargo;
         ledgers = new ArrayList<>(topology.ledgers());
         counters = new ArrayList<>(topology.counters());
-        state.policy().shifts().stream()
-                .filter(shift -> pool.cells().cellOf(shift.node()) != Cells.NONE)
-                .forEach(this::record);
+        pool.shifts().forEach(this::record);
         minute = state.progress().nextMinute();
         busy = new BusyForecast(topology, pool.forShards(), nodeReports);
         leads = new LeadPlanner(ledgers, nodeReports, pool);

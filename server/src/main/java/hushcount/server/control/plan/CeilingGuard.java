@@ -3,7 +3,6 @@ package hushcount.server.control.plan;
 import hushcount.formats.Minutes;
 import hushcount.privacy.DayPlan;
 import hushcount.privacy.Parameters;
-import hushcount.privacy.WatchList;
 import hushcount.privacy.adaptive.Allowance;
 import hushcount.server.admin.Refusal;
 import hushcount.server.control.release.Calendar;
@@ -13,9 +12,12 @@ import hushcount.server.identity.Ceiling;
 import hushcount.server.settings.Settings;
 import hushcount.server.view.SpentBudget;
 import hushcount.server.view.View;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalDouble;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
@@ -28,7 +30,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps a day, live or imported, from getting a plan that would pass the ceiling. Settings are accepted only if every
  * day can have them, so this acts only where the account has more than that: when a restore shows that two clusters have published one
- * day, and under settings that 6.0.0 accepted without counting the watch list.
+ * day, and under some settings that 6.0.0 accepted.
  */
 public final class CeilingGuard {
     private static final Logger LOG = LoggerFactory.getLogger(CeilingGuard.class);
@@ -49,7 +51,8 @@ public final class CeilingGuard {
     /** Working one out calibrates a whole day. It gains at most one entry a day. */
     private final Map<Parameters, Double> shares = new ConcurrentHashMap<>();
 
-    private @Nullable Question tooCostlyToWatch;
+    private final Map<Settings, Settings> lowered = new HashMap<>();
+
     private @Nullable Question refused;
 
     public CeilingGuard(@Nullable Ceiling ceiling) {
@@ -64,18 +67,9 @@ public final class CeilingGuard {
             return Optional.empty();
         }
         Question question = Question.of(state);
-        boolean mayWatch = !question.equals(tooCostlyToWatch);
-        Optional<DayPlan> plan = planner.apply(mayWatch ? state : withoutWatchList(state));
+        Optional<DayPlan> plan = planner.apply(withinWindow(state));
         if (plan.isEmpty()) {
             return plan;
-        }
-        if (mayWatch && watches(plan.get()) && takesOverItsShare(plan.get())) {
-            LOG.warn(
-                    "The releases of {} are not watched, since that would pass the ceiling of {}; lower privacy.epsilon",
-                    Minutes.formatDay(question.day()),
-                    window);
-            tooCostlyToWatch = question;
-            return admit(state, planner);
         }
         if (!fitsDay(plan.get()) || !fitsWindowEndingOn(question.day(), state.view(), plan.get())) {
             refused = question;
@@ -84,13 +78,24 @@ public final class CeilingGuard {
         return plan;
     }
 
-    private static ControllerState withoutWatchList(ControllerState state) {
+    /** 6.0.0 accepted settings without counting the watch list, and at the ceiling's delta. They get the largest epsilon that fits. */
+    private ControllerState withinWindow(ControllerState state) {
         Policy policy = state.policy();
-        return state.with(policy.with(policy.settings().withoutWatchList(), policy.settingsChanged()));
+        return window == null
+                ? state
+                : state.with(
+                        policy.with(lowered.computeIfAbsent(policy.settings(), this::lower), policy.settingsChanged()));
     }
 
-    private static boolean watches(DayPlan plan) {
-        return plan.calibration().parameters().keys().getLast().fields().contains(WatchList.FIELD);
+    private Settings lower(Settings settings) {
+        Allowance own =
+                Objects.requireNonNull(window).allowanceAt(settings.privacy().delta());
+        OptionalDouble most = own.sustains(settings.possiblePlans())
+                ? OptionalDouble.empty()
+                : own.largestEpsilonFor(settings.possiblePlans());
+        most.ifPresent(
+                epsilon -> LOG.warn("Days get epsilon {}, since privacy.epsilon would pass {}", epsilon, name()));
+        return settings.withEpsilonOfAtMost(most.orElse(Double.POSITIVE_INFINITY));
     }
 
     private String name() {

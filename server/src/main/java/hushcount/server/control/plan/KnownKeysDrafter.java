@@ -41,6 +41,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Future;
 import java.util.function.ObjLongConsumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -200,9 +201,10 @@ public final class KnownKeysDrafter {
                     .orElseThrow(
                             () -> new IllegalStateException("this node has no copy of the day before's prices yet"));
             long beganNanos = env.nanoTime();
+            Predicate<String> goesOn = LookUps.inWholeSteps(() -> hurried);
             known.lookUp(
                     new LookUps(calibration, earlierPrices, (keys, counts) -> readUnlisted(before, keys, counts)),
-                    () -> catalogue.items().takeWhile(_ -> !hurried),
+                    () -> catalogue.items().takeWhile(goesOn),
                     catalogue.rows());
             LOG.info(
                     "Looked up {} keys in {} s for the prices of {}{}",

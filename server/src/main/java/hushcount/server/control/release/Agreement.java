@@ -103,6 +103,16 @@ public final class Agreement {
         return IntStream.rangeClosed(1, claims.size()).anyMatch(behind -> excess == behind * (replacedSeed - seed));
     }
 
+    /** The same for the claims of one shard's copies, which agree on the rows if they do so once all have the present seed. */
+    public static boolean copiesDifferOnlyBySeed(List<Claim> claims, long seed, long replacedSeed) {
+        List<Claim> distinct = claims.stream().distinct().toList();
+        if (distinct.size() != 2) {
+            return false;
+        }
+        long excess = distinct.getFirst().sum() - distinct.getLast().sum();
+        return excess == replacedSeed - seed || excess == seed - replacedSeed;
+    }
+
     /** Each shard's sum includes the seed that it used, so it is far off if that has been replaced. */
     private static long sumOfRows(List<Claim> claims, long seed) {
         return claims.stream().mapToLong(claim -> claim.sum() - seed).sum();

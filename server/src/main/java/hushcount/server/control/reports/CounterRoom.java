@@ -18,14 +18,19 @@ import java.util.Optional;
  * <ul>
  *   <li>A copy on a full node has no room.
  *   <li>One that counts sets no limit, since its node will say when it is full.
- *   <li>One that is down or loading cannot tell what the waiting rows will take, so each of them is taken for a new key.
+ *   <li>One that is down or loading cannot tell what the waiting rows will take, so each of them is taken for a new key. Nor can one
+ *       that has fallen minutes behind the ledgers, as all do in the end while a release is withheld.
  * </ul>
  */
 public final class CounterRoom {
     /** A new key takes about 30 bytes of memory, and the row of a short one has 8. */
     private static final int MEMORY_PER_ROW_BYTE = 4;
 
+    /** A report may be from just before a minute's end, and the other from just after. */
+    private static final int MOST_MINUTES_BEHIND = 2;
+
     private final Topology topology;
+    private final int sealedMinute;
     private final NodeReports reports;
     private final Map<String, Integer> copiesByNode = new HashMap<>();
 
@@ -34,6 +39,11 @@ public final class CounterRoom {
         this.reports = reports;
         topology.counters()
                 .forEach(shard -> shard.holders().forEach(node -> copiesByNode.merge(node, 1, Integer::sum)));
+        sealedMinute = topology.ledgers().stream()
+                .flatMap(shard -> reports.copiesOf(shard).stream())
+                .mapToInt(NodeReport.LedgerCopy::sealedMinute)
+                .max()
+                .orElse(0);
     }
 
     public static RowAllowance allowance(Topology topology, NodeReports reports) {
@@ -71,6 +81,8 @@ public final class CounterRoom {
         }
         boolean counts = reports.counter(node, shard)
                 .filter(NodeReport.CounterCopy::current)
+                .filter(copy ->
+                        sealedMinute - (copy.firstMinute() + copy.digests().size() - 1) <= MOST_MINUTES_BEHIND)
                 .isPresent();
         return counts && !report.get().memory().full() ? Long.MAX_VALUE : rowBytesThatFit(report.get());
     }

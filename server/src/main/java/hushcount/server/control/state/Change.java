@@ -26,7 +26,8 @@ public record Change(
         @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         List<String> revoked,
 
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Receipt receipt) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Receipt receipt,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Source> sources) {
     /** An entry of the log holds 4 MiB. */
     private static final int LARGE_BYTES = 3 << 20;
 
@@ -45,7 +46,8 @@ public record Change(
                                 .toList(),
                 old == null || old.receipts().equals(now.receipts())
                         ? null
-                        : now.receipts().getLast());
+                        : now.receipts().getLast(),
+                old == null || old.sources().equals(now.sources()) ? null : now.sources());
     }
 
     /** If a restore is too large for one entry: a state on the way, with its audit log and some of its revocations. */
@@ -69,6 +71,7 @@ public record Change(
         ControllerState next = old.with(patch.applyTo(old.view()), policy == null ? old.policy() : policy)
                 .withRevoked(revoked);
         next = receipt == null ? next : next.withReceipt(receipt);
+        next = sources == null ? next : next.withSources(sources);
         next = restoredAudit == null ? next : next.withAudit(restoredAudit);
         return Optional.of(action == null ? next : next.withAction(action));
     }

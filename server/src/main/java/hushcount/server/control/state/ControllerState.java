@@ -28,6 +28,7 @@ import java.util.stream.Stream;
  * @param savepoints they follow from the views, so the log does not carry them; none in stored formats 1 and 2
  * @param revoked ask {@link Revocations}
  * @param receipts of the newest orders, oldest first
+ * @param sources none below level 7
  */
 public record ControllerState(
         View view,
@@ -35,7 +36,8 @@ public record ControllerState(
         List<AuditEntry> audit,
         Savepoints savepoints,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) SortedSet<String> revoked,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Receipt> receipts) {
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Receipt> receipts,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Source> sources) {
     private static final int MOST_AUDIT_ENTRIES = 10_000;
 
     public record AuditEntry(Instant time, String operator, String action) {}
@@ -44,10 +46,11 @@ public record ControllerState(
         savepoints = Objects.requireNonNullElse(savepoints, Savepoints.NONE).after(view.progress());
         revoked = Objects.requireNonNullElse(revoked, Collections.emptySortedSet());
         receipts = Objects.requireNonNullElse(receipts, List.of());
+        sources = Objects.requireNonNullElse(sources, List.of());
     }
 
     public ControllerState(View view, Policy policy, List<AuditEntry> audit) {
-        this(view, policy, audit, Savepoints.NONE, Collections.emptySortedSet(), List.of());
+        this(view, policy, audit, Savepoints.NONE, Collections.emptySortedSet(), List.of(), List.of());
     }
 
     public long version() {
@@ -67,7 +70,7 @@ public record ControllerState(
     }
 
     public ControllerState with(View nextView, Policy nextPolicy) {
-        return new ControllerState(nextView, nextPolicy, audit, savepoints, revoked, receipts);
+        return new ControllerState(nextView, nextPolicy, audit, savepoints, revoked, receipts, sources);
     }
 
     public ControllerState with(Topology topology) {
@@ -105,7 +108,7 @@ public record ControllerState(
         List<AuditEntry> all = Stream.concat(more.stream(), audit.stream())
                 .sorted(Comparator.comparing(AuditEntry::time))
                 .toList();
-        return new ControllerState(view, policy, newest(all), savepoints, revoked, receipts);
+        return new ControllerState(view, policy, newest(all), savepoints, revoked, receipts, sources);
     }
 
     /** The same for an action that was just taken. */
@@ -116,12 +119,19 @@ public record ControllerState(
                 newest(Stream.concat(audit.stream(), Stream.of(action)).toList()),
                 savepoints,
                 revoked,
-                receipts);
+                receipts,
+                sources);
     }
 
     /** The version stays. */
     public ControllerState withReceipt(Receipt receipt) {
-        return new ControllerState(view, policy, audit, savepoints, revoked, Receipt.append(receipts, receipt));
+        return new ControllerState(
+                view, policy, audit, savepoints, revoked, Receipt.append(receipts, receipt), sources);
+    }
+
+    /** The version stays. */
+    public ControllerState withSources(List<Source> changed) {
+        return new ControllerState(view, policy, audit, savepoints, revoked, receipts, changed);
     }
 
     /** The version stays. */
@@ -131,7 +141,7 @@ public record ControllerState(
         }
         SortedSet<String> all = new TreeSet<>(revoked);
         all.addAll(fingerprints);
-        return new ControllerState(view, policy, audit, savepoints, all, receipts);
+        return new ControllerState(view, policy, audit, savepoints, all, receipts, sources);
     }
 
     /** Those of the entries that the audit log lacks. Under a test clock an order and its repeat look alike, so each counts. */

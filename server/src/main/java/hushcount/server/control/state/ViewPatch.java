@@ -169,7 +169,9 @@ public record ViewPatch(
                 now.lateness(),
                 now.writer(),
                 now.incidents(),
-                now.importing());
+                now.importing(),
+                now.daysOnWord(),
+                now.hiddenBefore());
     }
 
     private Schedule merge(Schedule old, Schedule changes) {
@@ -195,6 +197,8 @@ public record ViewPatch(
                 changes.lateness(),
                 changes.writer(),
                 changes.incidents(),
-                changes.importing());
+                changes.importing(),
+                changes.daysOnWord(),
+                changes.hiddenBefore());
     }
 }

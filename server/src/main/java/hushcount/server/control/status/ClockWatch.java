@@ -46,7 +46,8 @@ public final class ClockWatch {
         return now != null && clock.isDisputed(now.toEpochMilli(), nodes)
                 ? status.withProblem("no majority of the clocks of " + String.join(", ", nodes)
                         + " agree with the cluster's time, so events that seem early or late get `retry`;"
-                        + " set the clocks right, and check them all, since one that did not leap may be the wrong one")
+                        + " set the clocks right, and check them all, since one that did not leap may be the wrong one."
+                        + " If the nodes have just started, you can also confirm the time with `hushcount admin clock`")
                 : status;
     }
 }

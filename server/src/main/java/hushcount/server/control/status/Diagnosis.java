@@ -143,6 +143,12 @@ public record Diagnosis(ControllerState state, NodeReports nodeReports) {
         }
         List<String> disputed = counters(shard -> disputed(shard, minute));
         if (!disputed.isEmpty()) {
+            if (replacedSeed.isPresent()
+                    && counters(shard ->
+                                    disputed(shard, minute) && !lagsBySeed(shard, minute, replacedSeed.getAsLong()))
+                            .isEmpty()) {
+                return withheldForNewSalt();
+            }
             return withheld(
                     "The copies of these counter shards disagree: their counts or their secrets differ.",
                     disputed,
@@ -161,16 +167,27 @@ public record Diagnosis(ControllerState state, NodeReports nodeReports) {
         return withheldAlthoughCounted(minute, replacedSeed);
     }
 
+    private boolean lagsBySeed(int shard, int minute, long replacedSeed) {
+        return Agreement.copiesDifferOnlyBySeed(
+                Agreement.claims(nodeReports.counterCopies(state.topology(), shard), minute),
+                state.progress().salting().seedOf(minute),
+                replacedSeed);
+    }
+
+    private Withheld withheldForNewSalt() {
+        return withheld(
+                "The minute's noise has a new salt, and the counters are closing the minute again with it.",
+                List.of(),
+                "They do that by themselves. If this lasts, see the problems listed.");
+    }
+
     private Withheld withheldAlthoughCounted(int minute, OptionalLong replacedSeed) {
         List<Agreement.Claim> claims = Agreement.ofAllShards(state, nodeReports, minute);
         Agreement.Comparison comparison = Agreement.compare(state, nodeReports, claims, minute);
         if (comparison == Agreement.Comparison.ROWS_DIFFER
                 && replacedSeed.isPresent()
                 && Agreement.differOnlyBySeed(state, nodeReports, claims, minute, replacedSeed.getAsLong())) {
-            return withheld(
-                    "The minute's noise has a new salt, and the counters are closing the minute again with it.",
-                    List.of(),
-                    "They do that by themselves. If this lasts, see the problems listed.");
+            return withheldForNewSalt();
         }
         return switch (comparison) {
             case MIXED_HISTORIES ->
@@ -487,7 +504,7 @@ public record Diagnosis(ControllerState state, NodeReports nodeReports) {
                     node + " has not finished taking a copy in time, so moves pass it over for a while; see its log");
         }
         if (heard.get().diskNearlyFull()) {
-            problems.add(node + " has a nearly full disk");
+            problems.add(node + Status.DISK_IS_FULL);
         }
         nodeReports.impairments(node, state.view()).stream()
                 .filter(impairment -> (impairment == Impairment.STALLED_DISK || impairment == Impairment.BROKEN_LINK)

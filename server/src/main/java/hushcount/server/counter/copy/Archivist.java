@@ -136,7 +136,11 @@ public final class Archivist {
         }
         Path draft = store.directory.scratch("draft");
         try {
-            Archive.write(log, draft);
+            // An archive is no larger than its log, or not by much.
+            var _ = store.disk.writeAboveFloor(Files.size(store.directory.log(number)), () -> {
+                Archive.write(log, draft);
+                return draft;
+            });
             FileChecks.checkArchive(draft, store.shard(), number, store.hasher, view);
             store.installArchive(draft, number);
         } catch (DamageException | InternalError e) {

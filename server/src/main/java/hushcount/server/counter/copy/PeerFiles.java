@@ -185,7 +185,17 @@ public final class PeerFiles {
     private void copy(String node, String kind, String name, Path scratch, LongPredicate claim, Use use)
             throws IOException {
         try {
-            copier.fetch(node, kind, name, scratch, claim);
+            copier.fetch(node, kind, name, scratch, new FileCopier.Room() {
+                @Override
+                public boolean fits(long bytes) {
+                    return claim.test(bytes);
+                }
+
+                @Override
+                public void noteWritten(long bytes) {
+                    disk.noteWritten(scratch, bytes);
+                }
+            });
             use.arrived(Directories.list(scratch).getFirst());
         } finally {
             disk.release(scratch);

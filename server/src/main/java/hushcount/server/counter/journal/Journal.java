@@ -7,6 +7,7 @@ import hushcount.server.counter.file.Checkpoint;
 import hushcount.server.counter.file.DamageException;
 import hushcount.server.counter.file.DayContents;
 import hushcount.server.store.Directories;
+import hushcount.server.store.DiskGuard;
 import hushcount.server.store.HeapShares;
 import hushcount.server.view.Worker;
 import java.io.IOException;
@@ -30,9 +31,11 @@ public final class Journal implements AutoCloseable {
     public static final int USUAL_LEAST_BYTES = 1 << 20;
 
     private static final Logger LOG = LoggerFactory.getLogger(Journal.class);
+    private static final int OPEN_MINUTES = 2;
     private static final Duration BETWEEN_WRITES = Duration.ofMillis(250);
 
     private final Path folder;
+    private final DiskGuard disk;
     private final int leastBytes;
     private final long mostWaitingBytes;
     private final Worker writer;
@@ -44,10 +47,11 @@ public final class Journal implements AutoCloseable {
     /** It is 0 until the folder has been read. */
     private volatile int nextMinute;
 
-    public Journal(Environment env, Path folder, int leastBytes) {
+    public Journal(Environment env, Path folder, DiskGuard disk, int leastBytes) {
+        this.disk = disk;
         this.folder = folder;
         this.leastBytes = leastBytes;
-        mostWaitingBytes = new HeapShares(env.maxHeapBytes()).unwrittenJournal();
+        mostWaitingBytes = new HeapShares(env.maxHeapBytes()).unwrittenJournal() / OPEN_MINUTES;
         writer = new Worker(env, "counter-journal", Urgency.VERDICT, this::writeWaiting);
         writer.start();
     }
@@ -65,10 +69,10 @@ public final class Journal implements AutoCloseable {
 
     /** For a shard's first rows of a minute. Only the next two releases are journaled, since later ones will be saved together. */
     public Trail begin(int minute) {
-        if (minute < nextMinute || minute > nextMinute + 1 || inherited.contains(minute)) {
+        if (minute < nextMinute || minute >= nextMinute + OPEN_MINUTES || inherited.contains(minute)) {
             return Trail.none();
         }
-        return new Trail(own.computeIfAbsent(minute, _ -> new MinuteFile(pathOf(minute), mostWaitingBytes)));
+        return new Trail(own.computeIfAbsent(minute, _ -> new MinuteFile(pathOf(minute), disk, mostWaitingBytes)));
     }
 
     public boolean maySeal(int minute) {

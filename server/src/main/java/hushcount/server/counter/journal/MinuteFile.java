@@ -4,6 +4,7 @@ import hushcount.server.counter.file.Section;
 import hushcount.server.counter.file.Section.Kind;
 import hushcount.server.store.DirectOutput;
 import hushcount.server.store.Directories;
+import hushcount.server.store.DiskGuard;
 import hushcount.wire.ByteWriter;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** Writes one minute's {@linkplain Entry entries}, for all of a node's shards. It is open until it is sealed or given up. Thread-safe. */
 final class MinuteFile {
     private final Path path;
+    private final DiskGuard disk;
     private final long mostWaitingBytes;
 
     /** Held while the disk is waited for. The monitor guards the queue, and never is. */
@@ -31,7 +33,8 @@ final class MinuteFile {
     private volatile boolean open = true;
     private boolean sealed;
 
-    MinuteFile(Path path, long mostWaitingBytes) {
+    MinuteFile(Path path, DiskGuard disk, long mostWaitingBytes) {
+        this.disk = disk;
         this.path = path;
         this.mostWaitingBytes = mostWaitingBytes;
     }
@@ -56,12 +59,12 @@ final class MinuteFile {
         return bytes - entry.size();
     }
 
-    /** Hands the entries so far to the disk, without a sync. */
+    /** Hands the entries so far to the disk, without a sync. It gives the minute up rather than take the room that the logs need. */
     void writeWaiting() throws IOException {
         writing.lock();
         try {
-            for (ByteWriter entry = takeNext(); entry != null; entry = takeNext()) {
-                output().write(entry.array(), 0, entry.size());
+            for (List<ByteWriter> entries = waitingEntries(); !entries.isEmpty(); entries = waitingEntries()) {
+                write(entries);
             }
         } catch (IOException | RuntimeException | Error e) {
             giveUp();
@@ -122,10 +125,23 @@ final class MinuteFile {
         waiting.clear();
     }
 
-    private synchronized @Nullable ByteWriter takeNext() {
-        ByteWriter entry = waiting.poll();
-        waitingBytes -= entry == null ? 0 : entry.size();
-        return entry;
+    private synchronized List<ByteWriter> waitingEntries() {
+        List<ByteWriter> entries = List.copyOf(waiting);
+        waiting.clear();
+        return entries;
+    }
+
+    private void write(List<ByteWriter> entries) throws IOException {
+        long size = entries.stream().mapToLong(ByteWriter::size).sum();
+        var _ = disk.writeAboveFloor(size, () -> {
+            for (ByteWriter entry : entries) {
+                output().write(entry.array(), 0, entry.size());
+            }
+            return size;
+        });
+        synchronized (this) {
+            waitingBytes -= size;
+        }
     }
 
     private DirectOutput output() throws IOException {

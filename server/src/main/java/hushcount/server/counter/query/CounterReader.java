@@ -1,5 +1,7 @@
 package hushcount.server.counter.query;
 
+import hushcount.privacy.Parameters;
+import hushcount.privacy.Tallies;
 import hushcount.server.catalogue.PriceTables;
 import hushcount.server.view.Topology;
 import hushcount.server.view.View.Published;
@@ -19,6 +21,9 @@ public interface CounterReader {
     int MOST_VALUES = 2_000_000;
 
     int MOST_TOP_ROWS = 10_000;
+
+    /** All the world's countries. */
+    int MOST_GROUPS = 256;
 
     /**
      * For all the questions of one analyst's request. Overloaded counters put the cluster's own reads first, then those of the
@@ -56,6 +61,17 @@ public interface CounterReader {
 
     /** The listed keys with the largest counts, ties in the order of their keys. */
     CompletableFuture<List<Row>> top(Topology topology, Published day, int minute, KeyFilter filter, int n);
+
+    /** The groups, such as regions, of the largest main keys. Only a listed key makes a group's name public. */
+    default CompletableFuture<List<List<String>>> largeGroups(Topology topology, Published day, int minute) {
+        Parameters parameters = day.day().plan().calibration().parameters();
+        return top(topology, day, minute, KeyFilter.all(0), MOST_TOP_ROWS)
+                .thenApply(rows -> rows.stream()
+                        .map(row -> Tallies.groupOf(parameters, row.key()))
+                        .distinct()
+                        .limit(MOST_GROUPS)
+                        .toList());
+    }
 
     /**
      * The keys listed at {@code minute} whose counts rose most after the earlier minute {@code since}. With {@code

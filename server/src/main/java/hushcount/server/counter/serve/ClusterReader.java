@@ -12,6 +12,7 @@ import hushcount.server.counter.query.Row;
 import hushcount.server.counter.serve.ReadRequest.Part;
 import hushcount.server.identity.Genesis;
 import hushcount.server.peer.Peers;
+import hushcount.server.store.LruCache;
 import hushcount.server.view.Publication;
 import hushcount.server.view.Topology;
 import hushcount.server.view.View.Published;
@@ -37,6 +38,7 @@ public final class ClusterReader implements CounterReader {
     private static final int MOST_SMALL_KEYS = 500;
     private static final int MOST_SMALL_VALUES = 8 * Minutes.PER_DAY;
     private static final int MOST_SMALL_TOP_ROWS = 32;
+    private static final int MINUTES_WITH_GROUPS = 128;
 
     /** Short enough for a second copy to answer within a look-up's first deadline. */
     private static final Duration EAGER_HEDGE = Duration.ofMillis(3);
@@ -61,6 +63,7 @@ public final class ClusterReader implements CounterReader {
     private final PriceTables priceTables;
     private final Preference preference;
     private final RecentTallies tallies;
+    private final LruCache<Integer, CompletableFuture<List<List<String>>>> groupsByMinute;
     private final AtomicInteger lookUpsInHand;
     private final AtomicLong calmAgainNanos;
     private final long rank;
@@ -73,6 +76,7 @@ public final class ClusterReader implements CounterReader {
         this.peers = peers;
         this.preference = new Preference(env, peers.self());
         tallies = new RecentTallies();
+        groupsByMinute = new LruCache<>(MINUTES_WITH_GROUPS);
         lookUpsInHand = new AtomicInteger();
         calmAgainNanos = new AtomicLong(env.nanoTime());
         rank = Long.MAX_VALUE;
@@ -85,6 +89,7 @@ public final class ClusterReader implements CounterReader {
         priceTables = shared.priceTables;
         preference = shared.preference;
         tallies = shared.tallies;
+        groupsByMinute = shared.groupsByMinute;
         lookUpsInHand = shared.lookUpsInHand;
         calmAgainNanos = shared.calmAgainNanos;
         this.rank = rank;
@@ -116,6 +121,16 @@ public final class ClusterReader implements CounterReader {
                 .map(CompletableFuture::completedFuture)
                 .orElseGet(() -> ask(topology, day.proof(), keys, minutes)
                         .thenApply(counts -> tallies.put(day, keys, minutes, counts)));
+    }
+
+    @Override
+    public CompletableFuture<List<List<String>>> largeGroups(Topology topology, Published day, int minute) {
+        CompletableFuture<List<List<String>>> groups = groupsByMinute
+                .get(minute)
+                .filter(known -> !known.isCompletedExceptionally())
+                .orElseGet(() -> CounterReader.super.largeGroups(topology, day, minute));
+        groupsByMinute.put(minute, groups, 1);
+        return groups.copy();
     }
 
     @Override

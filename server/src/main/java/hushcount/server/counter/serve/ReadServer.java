@@ -31,7 +31,7 @@ import java.util.function.IntFunction;
 import java.util.function.Supplier;
 
 /**
- * Answers reads from this node's copies. Small and large reads each have a few threads and a short queue of their own,
+ * Answers reads from this node's copies. Small look-ups, large ones and scans each have a few threads and a short queue of their own,
  * so readers take a bounded part of the machine, and a download does not delay a look-up.
  */
 public final class ReadServer implements AutoCloseable {
@@ -54,7 +54,9 @@ public final class ReadServer implements AutoCloseable {
     private final ExecutorService smallThreads;
     private final Semaphore smallRoom = new Semaphore(ROOM);
     private final ExecutorService largeThreads;
-    private final ReadQueue large;
+    private final ReadQueue largeLookUps;
+    private final ExecutorService scanThreads;
+    private final ReadQueue scans;
 
     public ReadServer(
             Environment env,
@@ -70,7 +72,9 @@ public final class ReadServer implements AutoCloseable {
         int threads = Math.clamp(env.processors() / 2, 1, 8);
         smallThreads = env.pool("counter-read", Urgency.RELEASE, threads);
         largeThreads = env.pool("counter-bulk-read", Urgency.VERDICT, threads);
-        large = new ReadQueue(env, largeThreads, threads, ROOM);
+        largeLookUps = new ReadQueue(env, largeThreads, threads, ROOM);
+        scanThreads = env.pool("counter-scan", Urgency.VERDICT, threads);
+        scans = new ReadQueue(env, scanThreads, threads, ROOM);
         this.views = views;
         this.hasher = hasher;
         this.files = files;
@@ -85,6 +89,7 @@ public final class ReadServer implements AutoCloseable {
         links.close();
         smallThreads.shutdownNow();
         largeThreads.shutdownNow();
+        scanThreads.shutdownNow();
     }
 
     private CompletableFuture<byte[]> handle(ReadRequest request) {
@@ -130,13 +135,14 @@ public final class ReadServer implements AutoCloseable {
 
     /** It takes turns with others, a shard at a time. */
     private CompletableFuture<List<Optional<byte[]>>> answerLarge(ReadRequest request) {
-        return large.submit(
-                request.rank(),
-                request.timeout(),
-                request.bulk() ? ROOM_OF_BULK_REQUEST : 1,
-                request.parts().stream()
-                        .<Supplier<Optional<byte[]>>>map(part -> () -> answer(request, part))
-                        .toList());
+        return (request.scan() ? scans : largeLookUps)
+                .submit(
+                        request.rank(),
+                        request.timeout(),
+                        request.bulk() ? ROOM_OF_BULK_REQUEST : 1,
+                        request.parts().stream()
+                                .<Supplier<Optional<byte[]>>>map(part -> () -> answer(request, part))
+                                .toList());
     }
 
     /** Empty unless this copy holds the shard as it was published. */

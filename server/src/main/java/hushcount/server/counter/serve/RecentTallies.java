@@ -2,6 +2,7 @@ package hushcount.server.counter.serve;
 
 import hushcount.privacy.DaySecret;
 import hushcount.privacy.KeyCodec;
+import hushcount.privacy.RefusedListeners;
 import hushcount.privacy.Tallies;
 import hushcount.privacy.Tree;
 import hushcount.server.counter.query.KeyCounts;
@@ -34,7 +35,9 @@ final class RecentTallies {
     static boolean covers(List<byte[]> keys, int[] minutes) {
         return minutes.length <= MOST_MINUTES
                 && keys.size() <= MOST_TALLIES
-                && keys.stream().allMatch(key -> Tallies.isTally(KeyCodec.keyIndex(key, 0)));
+                && keys.stream()
+                        .map(key -> KeyCodec.keyIndex(key, 0))
+                        .allMatch(keyIndex -> Tallies.isTally(keyIndex) && !RefusedListeners.isOfOneKey(keyIndex));
     }
 
     /** Empty unless all are known. */

@@ -1,5 +1,7 @@
 package hushcount.server.ledger.files;
 
+import hushcount.privacy.Calibration;
+import hushcount.server.ledger.slot.ImageIndex;
 import hushcount.server.store.DamagedFileException;
 import hushcount.server.store.DayKey;
 import hushcount.server.store.DayKeys;
@@ -15,6 +17,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The folder {@code day-N}, with a day's key and files. A snapshot has one of the same name, with links to them. */
@@ -24,6 +27,9 @@ final class DayFolder {
     private final DayKey key;
     private final SecureRandom random;
     private final Traffic traffic;
+    /** Of the images that excerpts have been read from. */
+    private final Map<StoredFile, ImageIndex> imageIndexes = new ConcurrentHashMap<>();
+
     private volatile boolean exists;
     private volatile @Nullable Boolean bypassesCache;
 
@@ -74,7 +80,19 @@ final class DayFolder {
         return new BlockReader(path.resolve(file.name()), file, key, bypassesCache(), traffic);
     }
 
+    /** The first call for an image reads all of it. */
+    ImageIndex indexOf(StoredFile image, Calibration calibration, BlockReader reader) throws IOException {
+        ImageIndex index = imageIndexes.get(image);
+        if (index == null) {
+            var _ = reader.readIndex();
+            index = ImageIndex.of(calibration, image.bodyBytes(), reader::read);
+            imageIndexes.put(image, index);
+        }
+        return index;
+    }
+
     void delete(StoredFile file) throws IOException {
+        imageIndexes.remove(file);
         Files.deleteIfExists(path.resolve(file.name()));
     }
 

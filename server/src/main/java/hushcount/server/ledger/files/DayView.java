@@ -2,6 +2,9 @@ package hushcount.server.ledger.files;
 
 import hushcount.server.ledger.files.PendingEffects.Piece;
 import hushcount.server.ledger.slot.EffectLayout;
+import hushcount.server.ledger.slot.Effects;
+import hushcount.server.ledger.slot.Excerpt;
+import hushcount.server.ledger.slot.ImageIndex;
 import hushcount.server.ledger.slot.ImageSource;
 import hushcount.server.ledger.slot.Repacker;
 import hushcount.server.ledger.slot.Replayer;
@@ -11,6 +14,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /**
@@ -22,9 +26,12 @@ record DayView(DayFolder folder, DayLayout layout, List<Piece> pending, long pen
     List<SlotInfo> slots() {
         List<SlotInfo> slots = new ArrayList<>();
         for (SlotFiles slot : layout.slots()) {
-            long bytes = slot.imageBytes()
-                    + EffectLayout.of(layout.calibration()).bytesWhenReplayed(slot.tailBytes() + pendingBytesOf(slot));
-            slots.add(new SlotInfo(slot.range(), slot.generation(), bytes));
+            long tailBytes = slot.tailBytes() + pendingBytesOf(slot);
+            // While listeners have few events each, many of the tail's bring a new one, as those of the image did.
+            long replayedBytes = Math.max(
+                    EffectLayout.of(layout.calibration()).bytesWhenReplayed(tailBytes),
+                    tailBytes / layout.usualEffectBytes() * slot.imageBytesOfId());
+            slots.add(new SlotInfo(slot.range(), slot.generation(), slot.imageBytes() + replayedBytes));
         }
         return slots;
     }
@@ -42,9 +49,32 @@ record DayView(DayFolder folder, DayLayout layout, List<Piece> pending, long pen
                         image.file().bodyBytes(),
                         sourceOf(image),
                         layout.hasMemoryToSpare(limits));
-        try (var replayer = new Replayer(slot, files.tailBytes() + pendingBytesOf(files))) {
+        return withTail(slot, files, UnaryOperator.identity());
+    }
 
-            readTail(files, range, pending, true, replayer::add);
+    /** See {@link Excerpt}. It reads the whole tail, but only those listeners' blocks of the image. */
+    Slot excerpt(HashRange range, IdQueries events) throws IOException {
+        SlotFiles files = filesOf(range);
+        var excerpt = new Excerpt(events.listenerHashes, events.ids, events.size());
+        SlotFiles.Image image = files.image();
+        if (image == null) {
+            return withTail(Slot.empty(layout.calibration(), range, events.size()), files, excerpt::pick);
+        }
+        try (BlockReader reader = folder.read(image.file())) {
+            ImageIndex index = folder.indexOf(image.file(), layout.calibration(), reader);
+            long tailBytes = files.tailBytes() + pendingBytesOf(files);
+            long listeners = Ranges.share(index.listeners(), files.range(), image.range());
+            long pickedBytes = tailBytes * excerpt.listeners() / Math.max(excerpt.listeners(), listeners + 1);
+            Slot slot = excerpt.read(
+                    layout.calibration(), range, index, reader::read, pickedBytes / layout.usualEffectBytes());
+            return withTail(slot, files, excerpt::pick);
+        }
+    }
+
+    /** Closes the slot if it fails. */
+    private Slot withTail(Slot slot, SlotFiles files, UnaryOperator<Effects> pick) throws IOException {
+        try (var replayer = new Replayer(slot, files.tailBytes() + pendingBytesOf(files))) {
+            readTail(files, slot.range(), pending, true, effects -> replayer.add(pick.apply(effects)));
             replayer.finish();
             return slot;
         } catch (IOException | RuntimeException e) {

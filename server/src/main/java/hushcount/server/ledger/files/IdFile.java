@@ -1,5 +1,6 @@
 package hushcount.server.ledger.files;
 
+import hushcount.server.ledger.slot.ImageParts;
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
 import hushcount.wire.HashRange;
@@ -81,7 +82,7 @@ final class IdFile {
             for (int from = 0, to; from < listeners.length; from = to) {
                 long end = known.endFor(listeners[from]);
                 for (to = from + 1;
-                        to < listeners.length && known.startFor(listeners[to]) <= end + Window.LARGEST_GAP_BYTES;
+                        to < listeners.length && known.startFor(listeners[to]) <= end + ImageParts.LARGEST_GAP_BYTES;
                         to++) {
                     end = known.endFor(listeners[to]);
                 }

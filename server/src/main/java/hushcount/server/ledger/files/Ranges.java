@@ -5,10 +5,10 @@ import hushcount.wire.ByteWriter;
 import hushcount.wire.HashRange;
 
 /** Arithmetic on ranges of unsigned hashes. */
-final class Ranges {
+public final class Ranges {
     private Ranges() {}
 
-    static boolean overlap(HashRange one, HashRange other) {
+    public static boolean overlap(HashRange one, HashRange other) {
         return one.contains(other.first()) || other.contains(one.first());
     }
 
@@ -17,7 +17,7 @@ final class Ranges {
     }
 
     /** They must overlap. */
-    static HashRange common(HashRange one, HashRange other) {
+    public static HashRange common(HashRange one, HashRange other) {
         return new HashRange(
                 one.contains(other.first()) ? other.first() : one.first(),
                 one.contains(other.last()) ? other.last() : one.last());

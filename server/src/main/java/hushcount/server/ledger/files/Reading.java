@@ -50,6 +50,17 @@ public final class Reading implements AutoCloseable {
         }
     }
 
+    /** As {@link #open}, but the slot has only those events' listeners, and may judge only those events. */
+    public Slot excerpt(int day, HashRange range, IdQueries events) throws IOException {
+        DayView view = viewOf(day);
+        try {
+            return view.excerpt(range, events);
+        } catch (IOException e) {
+            owner.requireKept(day);
+            throw e;
+        }
+    }
+
     /**
      * Audits the slot's tail as a checkpoint would, and writes nothing.
      *

@@ -3,6 +3,7 @@ package hushcount.server.ledger.files;
 import hushcount.server.ledger.files.PendingEffects.Piece;
 import hushcount.server.ledger.slot.EffectPacker;
 import hushcount.server.ledger.slot.Effects;
+import hushcount.server.ledger.slot.ImageParts;
 import hushcount.wire.ByteReader;
 import hushcount.wire.ByteWriter;
 import hushcount.wire.HashRange;
@@ -140,7 +141,7 @@ final class Run {
             do {
                 to = filter.startOf(next + 1);
                 next = stretches.nextSetBit(next + 1);
-            } while (next >= 0 && filter.startOf(next) - to <= Window.LARGEST_GAP_BYTES);
+            } while (next >= 0 && filter.startOf(next) - to <= ImageParts.LARGEST_GAP_BYTES);
             readBetween(folder, section.offset + from, section.offset + to, null, search::scan);
         }
     }

@@ -25,6 +25,12 @@ record SlotFiles(
         return image == null ? 0 : Ranges.share(image.file().bodyBytes(), range, image.range());
     }
 
+    /** The image's bytes for each effect that it reflects. */
+    long imageBytesOfId() {
+        return imageBytes()
+                / (idFiles.stream().mapToLong(file -> file.idsOf(range)).sum() + 1);
+    }
+
     /** A slot that has no tail lacks none of the runs, and so keeps none of them from being deleted. */
     SlotFiles withRun(Run run, long number) {
         long tail = tailBytes + run.bytesOf(range);

@@ -6,8 +6,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Slides over a stretch of a file's body, so that a stretch of any size is read in bounded memory. */
 final class Window {
-    /** Reading across a smaller gap costs less than a second read. */
-    static final int LARGEST_GAP_BYTES = 32 << 10;
 
     /** Small enough to stay in the processor's cache. */
     private static final int MOST_BYTES = 256 << 10;

@@ -3,6 +3,7 @@ package hushcount.server.ledger.leader;
 import hushcount.server.raft.FollowerLag;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps one follower within a few seconds' work of its leader, since a failover may have to wait for all that it lacks.
@@ -23,7 +24,10 @@ final class FollowerPace {
     /** One longer gap in its progress is taken for a pause, after which its speed is measured anew. Further ones are its way of working. */
     private static final double GAP_SECONDS = 2.5;
 
+    /** A follower has stalled after so long without progress, or after twice its last gap if that is longer. */
     private static final double STALL_SECONDS = 20;
+
+    private static final double LONGEST_STALL_SECONDS = 120;
 
     /** A slower follower counts as stalled, since its pace would all but stop the shard. */
     private static final double LEAST_BYTES_PER_SECOND = 4 << 10;
@@ -47,7 +51,16 @@ final class FollowerPace {
     private boolean hasAdmittedSinceLast;
 
     private Sample last;
-    private double progressedAt;
+    /** The last in which it had made progress, or lacked nothing. */
+    private Sample progressed;
+
+    /** The same before its pause, for as long as that may prove to be the first of many. */
+    private @Nullable Sample beforePause;
+
+    /** The last one that was longer than {@link #GAP_SECONDS}; 0 once it has worked steadily again. */
+    private double gapSeconds;
+
+    private double gapEndedAt;
     private double struggledAt;
 
     /** 0 while unknown. */
@@ -64,7 +77,7 @@ final class FollowerPace {
 
     FollowerPace(double seconds, FollowerLag lag) {
         last = new Sample(seconds, lag);
-        progressedAt = seconds;
+        progressed = last;
     }
 
     /** To be called about twice a second. One that may not set the pace is only measured. */
@@ -138,7 +151,8 @@ final class FollowerPace {
 
     private void noteCaughtUp() {
         atWork.clear();
-        progressedAt = last.seconds();
+        progressed = last;
+        beforePause = null;
         if (!setsPace) {
             bytesPerSecond = 0;
         } else if (creditBytes <= 0) {
@@ -148,23 +162,40 @@ final class FollowerPace {
     }
 
     private void noteProgress(long bytes) {
-        double idleSeconds = last.seconds() - progressedAt;
-        if (bytes < 0 || idleSeconds > (setsPace || hasPaused ? STALL_SECONDS : GAP_SECONDS)) {
+        double idleSeconds = last.seconds() - progressed.seconds();
+        double stallSeconds = Math.clamp(2 * gapSeconds, STALL_SECONDS, LONGEST_STALL_SECONDS);
+        if (bytes < 0 || idleSeconds > (setsPace || hasPaused ? stallSeconds : GAP_SECONDS)) {
             hasPaused = true;
+            beforePause = bytes < 0 ? null : progressed;
             atWork.clear();
             bytesPerSecond = 0;
             setsPace = false;
+        } else if (beforePause != null && !atWork.isEmpty() && idleSeconds > GAP_SECONDS) {
+            // The next fit may be long in coming, and the whole load would be let in until then.
+            atWork.addFirst(beforePause);
+            measureSpeed(last.seconds() - beforePause.seconds());
+            beforePause = null;
         }
         if (bytes > 0) {
-            progressedAt = last.seconds();
+            noteGap(idleSeconds);
+            progressed = last;
             atWork.add(last);
-            measureSpeed();
+            // A slow disk works in fits, between which it syncs other files.
+            measureSpeed(setsPace ? STALL_SECONDS : MEASURING_SECONDS);
         }
     }
 
-    private void measureSpeed() {
-        // A slow disk works in fits, between which it syncs other files.
-        double windowSeconds = setsPace ? STALL_SECONDS : MEASURING_SECONDS;
+    private void noteGap(double idleSeconds) {
+        if (idleSeconds > GAP_SECONDS) {
+            gapSeconds = idleSeconds;
+            gapEndedAt = last.seconds();
+        } else if (last.seconds() - gapEndedAt > STALL_SECONDS) {
+            gapSeconds = 0;
+            beforePause = null;
+        }
+    }
+
+    private void measureSpeed(double windowSeconds) {
         Sample first = atWork.removeFirst();
         while (!atWork.isEmpty() && last.seconds() - atWork.getFirst().seconds() >= windowSeconds) {
             first = atWork.removeFirst();

@@ -24,6 +24,11 @@ public record LeadLoad(double ledShare, double heldShare, double busyShare) {
         return busyShare * (work + shardShare) <= BUSIEST_HEIR * work;
     }
 
+    /** The same for a shard of a third of its copies' size, which is what a node usually leads. */
+    boolean hasProcessorForALead() {
+        return hasProcessorFor(heldShare / 3);
+    }
+
     LeadLoad withLead(double shardShare) {
         return new LeadLoad(ledShare + shardShare, heldShare, busyShare);
     }

@@ -52,7 +52,7 @@ public final class LeaderFitness {
     /** A node that has restarted gets its large shards back one by one, since it has yet to compile the code that judges. */
     private static final Duration RETURN_GAP = Duration.ofSeconds(4);
 
-    /** A copy whose slots must take turns can give no relief. */
+    /** A copy whose slots do not fit can give no relief. */
     private static final Duration NEVER = Duration.ofDays(1);
 
     /** Most strain passes sooner, such as that of a takeover, and opening the shard on another node would only add to it. */
@@ -302,7 +302,11 @@ public final class LeaderFitness {
             Promise latest = returned;
             boolean hasJustTakenOne =
                     latest.shard != 0 && latest.shard != shard && now - latest.atNanos < RETURN_GAP.toNanos();
-            return (rested && !hasJustTakenOne) || terms.urgent;
+            // Without leads every node is at ease, and one that is full even so would hold all up for another half
+            // minute.
+            boolean isStillSlow =
+                    now - relievedNanos < FULL_REST.toNanos() && !load.get().hasProcessorForALead();
+            return (rested && !hasJustTakenOne && !isStillSlow) || terms.urgent;
         }
         Promise last = promised;
         boolean isComing = last.shardShare > 0 && last.shard != shard && now - last.atNanos < HAND_OVER.toNanos();

@@ -42,12 +42,17 @@ final class Pace {
         return Math.max(0, Math.max(earnedNanos - nowNanos, gathers ? arrivalNanos + GATHERING_NANOS - nowNanos : 0));
     }
 
-    /** Parts that wait and still go alone come from a caller who sends one at a time, so waiting is of no use. */
+    /**
+     * A part that waits and still goes alone comes from a caller who sends one at a time, so waiting is of no use. But a crowd's late
+     * sender may be alone too, so the usual number of parts is forgotten only after two.
+     */
     void sent(long nowNanos, int parts, long arrivalNanos) {
         long rested = nowNanos - BURST * GAP_NANOS;
-        boolean inVain = parts == 1 && lastParts == 1 && nowNanos - arrivalNanos >= GATHERING_NANOS;
-        earnedNanos = inVain ? rested : Math.clamp(earnedNanos, rested, nowNanos) + GAP_NANOS;
-        usualParts = inVain || wasIdleAt(arrivalNanos) ? parts : Math.max(parts, usualParts * MEMORY_OF_PARTS);
+        long waitedNanos = nowNanos - arrivalNanos;
+        boolean pacedInVain = parts == 1 && waitedNanos > GAP_NANOS / 2;
+        boolean gatheredInVain = parts == 1 && lastParts == 1 && waitedNanos >= GATHERING_NANOS;
+        earnedNanos = pacedInVain ? rested : Math.clamp(earnedNanos, rested, nowNanos) + GAP_NANOS;
+        usualParts = gatheredInVain || wasIdleAt(arrivalNanos) ? parts : Math.max(parts, usualParts * MEMORY_OF_PARTS);
         lastNanos = nowNanos;
         lastParts = parts;
     }

@@ -2,6 +2,7 @@ package hushcount.server.ledger.leader;
 
 import hushcount.env.Clock;
 import hushcount.server.raft.FollowerLag;
+import hushcount.server.view.Placement;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,13 +10,16 @@ import java.util.Set;
 import java.util.TreeMap;
 
 /**
- * On a shard's leader, names the followers that stay behind, so that the controller replaces them. They slow nobody meanwhile.
+ * On a shard's leader, names the followers that stay behind, so that the controller replaces them. They slow nobody while that
+ * move is under way, or may be about to begin.
  *
- * <p>The exception is a cluster with no node to spare. There the shard would in effect have two copies for good, so the intake is held
- * to {@linkplain FollowerPace the follower's pace}.
+ * <p>Otherwise the shard would in effect have two copies for good, so the intake is held to {@linkplain FollowerPace the follower's pace}.
  */
 public final class SlowFollowers {
     private static final double WORTH_NAMING_SECONDS = 10;
+
+    /** The controller begins a move 20 s after the naming, if it finds a node. */
+    private static final double AWAITING_A_MOVE_SECONDS = 45;
 
     /** A node that has restarted is slow until it has loaded its files and compiled its code. */
     private static final double WARMING_UP_SECONDS = 60;
@@ -40,9 +44,9 @@ public final class SlowFollowers {
     /**
      * To be called about twice a second, with no followers while the copy does not lead.
      *
-     * @param canBeReplaced whether the cluster has a node that holds no copy of the shard
+     * @param mayBeReplaced whether the cluster seems to have a working node that holds no copy of the shard
      */
-    public synchronized void observe(Map<String, FollowerLag> lags, boolean canBeReplaced) {
+    public synchronized void observe(Map<String, FollowerLag> lags, Placement placement, boolean mayBeReplaced) {
         double now = seconds();
         returnedAt.values().removeIf(at -> now - at > 2 * WARMING_UP_SECONDS);
         for (String node : lags.keySet()) {
@@ -52,11 +56,13 @@ public final class SlowFollowers {
         }
         answering = Set.copyOf(lags.keySet());
         paces.values().removeIf(pace -> lags.isEmpty() || !pace.outlastsSilenceAt(now));
-        lagsSince.keySet().retainAll(lags.keySet());
+        lagsSince.keySet().retainAll(paces.keySet());
         lags.forEach((node, lag) -> {
             FollowerPace pace = paces.computeIfAbsent(node, _ -> new FollowerPace(now, lag));
             boolean warmsUp = returnedAt.containsKey(node) && now - returnedAt.get(node) < WARMING_UP_SECONDS;
-            pace.observe(now, lag, !canBeReplaced && (pace.setsPace() || !warmsUp));
+            boolean awaitsMove = mayBeReplaced && now - lagsSince.getOrDefault(node, now) < AWAITING_A_MOVE_SECONDS;
+            boolean leaves = !placement.target().contains(node);
+            pace.observe(now, lag, !leaves && (pace.setsPace() || !(warmsUp || awaitsMove)));
             if (pace.lags()) {
                 lagsSince.putIfAbsent(node, now);
             } else {
@@ -82,6 +88,7 @@ public final class SlowFollowers {
         return lagsSince.entrySet().stream()
                 .filter(since -> now - since.getValue() >= WORTH_NAMING_SECONDS)
                 .map(Map.Entry::getKey)
+                .filter(answering::contains)
                 .toList();
     }
 

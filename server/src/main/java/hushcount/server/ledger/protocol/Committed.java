@@ -64,6 +64,10 @@ public final class Committed extends ShardState {
         return position.equals(Position.START) && standing.timeMillis() == 0;
     }
 
+    public Position position() {
+        return position;
+    }
+
     /** The file that holds these bytes carries their version. */
     public byte[] encode() {
         ByteWriter out = new ByteWriter();

@@ -2,12 +2,14 @@ package hushcount.server.ledger.protocol;
 
 import hushcount.privacy.Calibration;
 import hushcount.server.ledger.files.RangeIndex;
+import hushcount.server.ledger.files.Ranges;
 import hushcount.server.ledger.files.SlotInfo;
 import hushcount.server.ledger.slot.Effects;
 import hushcount.server.ledger.slot.Slot;
 import hushcount.wire.ByteWriter;
 import hushcount.wire.EventColumns;
 import hushcount.wire.HashRange;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -78,6 +80,9 @@ final class DaySlots {
     /** Set once a leader may count events in this day, which the files know only after the first is committed. */
     @Nullable
     Calibration calibration;
+
+    /** In the last excerpt. Before the first, any listener may be as large as a slot. */
+    long excerptBytesOfListener = Integer.MAX_VALUE;
 
     /** By the first hash. */
     private final TreeMap<Long, Held> held = new TreeMap<>(Long::compareUnsigned);
@@ -151,22 +156,32 @@ final class DaySlots {
 
     /** Whether every listener in the range has an open slot. */
     boolean covers(HashRange range) {
+        return gapsIn(range).isEmpty();
+    }
+
+    /** The parts of the range without an open slot, in order. */
+    List<HashRange> gapsIn(HashRange range) {
+        List<HashRange> gaps = new ArrayList<>();
         long next = range.first();
         for (Slot slot : open) {
-            if (slot.range().contains(next)) {
+            if (Ranges.overlap(slot.range(), range)) {
+                if (!slot.range().contains(next)) {
+                    gaps.add(new HashRange(next, slot.range().first() - 1));
+                }
                 if (slot.range().contains(range.last())) {
-                    return true;
+                    return gaps;
                 }
                 next = slot.range().last() + 1;
             }
         }
-        return false;
+        gaps.add(new HashRange(next, range.last()));
+        return gaps;
     }
 
-    /** Gives each event its slot. The events must lie in a range that this day {@link #covers}. */
+    /** Gives each event its slot. One in a gap may get any. */
     void find(EventColumns events, Slot[] slotOfEvent) {
         finishReplays();
-        for (int event = 0; event < events.size(); event++) {
+        for (int event = 0; event < events.size() && open.length > 0; event++) {
             slotOfEvent[event] = open[ranges.numberOf(events.listenerHashes[event])];
         }
     }

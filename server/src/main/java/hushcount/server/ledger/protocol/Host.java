@@ -12,7 +12,7 @@ public interface Host {
     interface Task {
         enum Kind {
             LOOK_UP,
-            /** Of a slot that events wait for. */
+            /** Of a slot or an excerpt that events wait for. */
             AWAITED_OPENING,
             /** Of a slot that keeps a follower warm, or replaces one that is open. */
             SPARE_OPENING
@@ -41,7 +41,7 @@ public interface Host {
         return firstKeptDay();
     }
 
-    /** The bytes that open slots may take. A leader exceeds this only as far as it must to open one listener's slots. */
+    /** The bytes that open slots may take. A leader exceeds this only for a day's first events, and by one pass's excerpts. */
     long slotAllowance();
 
     /** The bytes of effects that the node can keep for one opening that no events wait for. */

@@ -2,15 +2,16 @@ package hushcount.server.ledger.protocol;
 
 import hushcount.formats.Minutes;
 import hushcount.privacy.Calibration;
+import hushcount.server.ledger.files.Ranges;
 import hushcount.server.ledger.files.SlotInfo;
 import hushcount.server.ledger.protocol.DaySlots.Held;
 import hushcount.server.ledger.slot.Effects;
 import hushcount.server.ledger.slot.Slot;
+import hushcount.wire.EventBatch;
 import hushcount.wire.HashRange;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -25,8 +26,8 @@ import org.jspecify.annotations.Nullable;
 final class OpenSlots {
     /** Of the slot of a day that has no files yet. */
     private static final long NO_GENERATION = -1;
-    /** When slots take turns, this part of the allowance is emptied at a time. The others stay open. */
-    private static final int TURNS_IN_ALLOWANCE = 8;
+    /** Allowances waver. So unless all slots fit, one opens only if this part of its size is then still spare. */
+    private static final double SPARE_TO_OPEN = 0.5;
 
     private record Placed(DaySlots day, Held held) {}
 
@@ -119,30 +120,44 @@ final class OpenSlots {
         return days().stream().allMatch(day -> day.covers(range));
     }
 
-    /**
-     * Begins to open as much of a range as the allowance holds, from its start, and returns that part. With enough memory it is
-     * the whole range. Otherwise the caller judges the part's events and asks again, so that the slots take turns.
-     */
-    HashRange prepare(HashRange wanted) {
-        long allowance = host.slotAllowance();
+    /** Begins to open as many slots as the allowance holds, and returns whether that is done. */
+    boolean openWhatFits(HashRange range) {
+        if (covers(range)) {
+            return true;
+        }
         // An opening that only kept a follower warm may stand behind much other work, so it begins again with more
         // urgency.
         placed().stream()
                 .filter(one -> one.held.slot == null && !one.held.awaited)
                 .forEach(one -> one.day.remove(one.held));
-        for (long hash = wanted.first(); ; hash++) {
-            long cost = costAt(hash);
-            if (cost > 0 && bytes() + cost > allowance) {
-                if (hash != wanted.first()) {
-                    return new HashRange(wanted.first(), hash - 1);
+        long allowance = host.slotAllowance();
+        // Those that have opened may be larger than their estimates, and then the last in the queue do not fit.
+        evict(allowance);
+        double spare = neededBytes() <= allowance ? 0 : SPARE_TO_OPEN;
+        long bytes = bytes();
+        for (DaySlots day : days()) {
+            for (SlotInfo info : closedSlotsOf(day, range)) {
+                if (bytes + (1 + spare) * day.bytesWhenOpen(info) <= allowance) {
+                    bytes += open(day, info, true).bytes();
                 }
-                evict(allowance - Math.max(cost, allowance / TURNS_IN_ALLOWANCE), hash, true);
-            }
-            hash = openAt(hash, wanted.last(), true);
-            if (hash == wanted.last()) {
-                return wanted;
             }
         }
+        return !isOpening();
+    }
+
+    /** Whether a slot is on its way that has none in its place. */
+    private boolean isOpening() {
+        return openings > 0 && placed().stream().anyMatch(one -> one.held.slot == null);
+    }
+
+    /** For the closed slots of a range, or of as much of it as the limit allows. No slot may be opening. */
+    Excerpts excerptsFor(List<EventBatch> batches, HashRange range, long mostBytes) {
+        for (DaySlots day : days()) {
+            if (!recent.newest().reading.days().contains(day.day)) {
+                closedSlotsOf(day, range).forEach(info -> open(day, info, true));
+            }
+        }
+        return new Excerpts(days(), recent.newest().reading, range, batches, mostBytes);
     }
 
     /** Fits the slots to the allowance and to the newest checkpoints. Only for when no events are waiting for them. */
@@ -150,15 +165,15 @@ final class OpenSlots {
         HashRange range = recent.newest().standing.range();
         long allowance = host.slotAllowance();
         if (bytes() > allowance) {
-            evict(allowance, range.first(), false);
+            evict(allowance);
         }
         if (spare != null && recent.bytesAfter(spare.from) > Math.min(mostRecentBytes, host.heapForSpareOpening())) {
             spare.abandon();
         }
         // One at a time, since the heap must hold every entry that comes while an opening waits for its turn.
         if (allowance > 0 && openings == 0 && !covers(range) && neededBytes() <= allowance) {
-            for (long last = openAt(range.first(), range.last(), false); last != range.last() && openings == 0; ) {
-                last = openAt(last + 1, range.last(), false);
+            for (long last = openAt(range.first(), range.last()); last != range.last() && openings == 0; ) {
+                last = openAt(last + 1, range.last());
             }
         }
         if (openings == 0) {
@@ -211,19 +226,19 @@ final class OpenSlots {
                 .orElseThrow();
     }
 
-    private long costAt(long hash) {
-        return days().stream()
-                .filter(day -> day.at(hash) == null)
-                .mapToLong(day -> day.bytesWhenOpen(infoAt(day, hash)))
-                .sum();
+    private List<SlotInfo> closedSlotsOf(DaySlots day, HashRange range) {
+        return slotsOf(day).stream()
+                .filter(info -> Ranges.overlap(info.range(), range)
+                        && day.at(info.range().first()) == null)
+                .toList();
     }
 
     /** Has every day's slot of a hash opened, and returns the last hash, up to the limit, that the same slots hold. */
-    private long openAt(long hash, long limit, boolean awaited) {
+    private long openAt(long hash, long limit) {
         long last = limit;
         for (DaySlots day : days()) {
             Held held = day.at(hash);
-            long end = (held != null ? held : open(day, infoAt(day, hash), awaited))
+            long end = (held != null ? held : open(day, infoAt(day, hash), false))
                     .range()
                     .last();
             last = Long.compareUnsigned(end, last) < 0 ? end : last;
@@ -245,15 +260,8 @@ final class OpenSlots {
         return held;
     }
 
-    /**
-     * Turns go through the hashes in a circle, so the slot just behind the present one is needed last, and is closed first.
-     *
-     * @param keepsPresent whether the slots of the present hash stay even if they alone are too large
-     */
-    private void evict(long mostBytes, long presentHash, boolean keepsPresent) {
+    private void evict(long mostBytes) {
         List<Placed> all = placed();
-        all.removeIf(one -> keepsPresent && one.held.range().contains(presentHash));
-        all.sort(Comparator.comparing(one -> one.held.range().last() - presentHash, Long::compareUnsigned));
         for (long bytes = bytes(); bytes > mostBytes && !all.isEmpty(); ) {
             Placed last = all.removeLast();
             bytes -= last.held.bytes();

@@ -3,6 +3,7 @@ package hushcount.server.ledger.protocol;
 import hushcount.server.ledger.files.IdQueries;
 import hushcount.server.ledger.files.SlotInfo;
 import hushcount.server.ledger.slot.Effects;
+import hushcount.server.ledger.slot.Slot;
 import hushcount.wire.HashRange;
 import java.io.IOException;
 import java.util.Map;
@@ -10,12 +11,15 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The waiting events of one range of listeners, on their way from the filters to their verdicts. The ids that the filters
- * suspect are looked up on other threads, in the files as of one commit. The events are judged only once all look-ups have
- * ended, so their order never depends on a filter.
+ * The waiting events of one range of listeners, on their way from the filters to their verdicts. Other threads first read the {@link
+ * Excerpts}, if any, and then look up the ids that the filters suspect, all in the files as of one commit. The events are judged only once
+ * all look-ups have ended, so their order never depends on a filter.
  */
 final class Pass {
     final HashRange range;
+    final Excerpts excerpts;
+
+    boolean isScreened;
 
     private final Host host;
     private final Limits limits;
@@ -25,11 +29,12 @@ final class Pass {
     private int unfinished;
     private boolean closed;
 
-    Pass(Host host, Limits limits, Recent recent, HashRange range) {
+    Pass(Host host, Limits limits, Recent recent, Excerpts excerpts) {
         this.host = host;
         this.limits = limits;
         this.recent = recent;
-        this.range = range;
+        this.range = excerpts.range;
+        this.excerpts = excerpts;
         this.from = recent.newest().retain();
     }
 
@@ -48,14 +53,14 @@ final class Pass {
                         limits.idsInLookUp()));
     }
 
+    void readExcerpts(Runnable whenDone) {
+        excerpts.needed().forEach(part -> start(new ExcerptRead(part, whenDone), Host.Task.Kind.AWAITED_OPENING));
+    }
+
     void lookUp(Runnable whenDone) {
-        byDay.forEach((day, suspects) -> {
-            for (IdQueries ids : suspects.lookUps()) {
-                unfinished++;
-                from.retain();
-                host.start(new LookUp(day, ids, whenDone), Host.Task.Kind.LOOK_UP);
-            }
-        });
+        isScreened = true;
+        byDay.forEach((day, suspects) ->
+                suspects.lookUps().forEach(ids -> start(new LookUp(day, ids, whenDone), Host.Task.Kind.LOOK_UP)));
     }
 
     boolean isReady() {
@@ -72,35 +77,46 @@ final class Pass {
 
     void close() {
         closed = true;
+        excerpts.close();
         from.release();
     }
 
-    private final class LookUp implements Host.Task {
-        private final int day;
-        private final IdQueries ids;
+    private void start(Read read, Host.Task.Kind kind) {
+        unfinished++;
+        from.retain();
+        host.start(read, kind);
+    }
+
+    private abstract class Read implements Host.Task {
+        final int day;
         private final Runnable whenDone;
         private @Nullable IOException failure;
 
-        LookUp(int day, IdQueries ids, Runnable whenDone) {
+        Read(int day, Runnable whenDone) {
             this.day = day;
-            this.ids = ids;
             this.whenDone = whenDone;
         }
 
+        abstract void read() throws IOException;
+
+        /** Comes on the judging thread, whether or not the pass still wants what was read. */
+        void take() {}
+
         @Override
-        public void run() {
+        public final void run() {
             try {
-                from.reading.findIds(day, ids);
+                read();
             } catch (IOException e) {
                 failure = e;
             } catch (RuntimeException | OutOfMemoryError e) {
-                failure = new IOException("cannot look ids up", e);
+                failure = new IOException("cannot read a day's files", e);
             }
         }
 
         /** A day that was erased meanwhile is not asked about, so its failure does not matter. */
         @Override
-        public void finish() {
+        public final void finish() {
+            take();
             from.release();
             if (closed) {
                 return;
@@ -109,6 +125,46 @@ final class Pass {
                 host.filesFailed(failure);
             } else if (--unfinished == 0) {
                 whenDone.run();
+            }
+        }
+    }
+
+    private final class LookUp extends Read {
+        private final IdQueries ids;
+
+        LookUp(int day, IdQueries ids, Runnable whenDone) {
+            super(day, whenDone);
+            this.ids = ids;
+        }
+
+        @Override
+        void read() throws IOException {
+            from.reading.findIds(day, ids);
+        }
+    }
+
+    private final class ExcerptRead extends Read {
+        private final Excerpts.Part part;
+        private @Nullable Slot slot;
+
+        ExcerptRead(Excerpts.Part part, Runnable whenDone) {
+            super(part.day.day, whenDone);
+            this.part = part;
+        }
+
+        @Override
+        void read() throws IOException {
+            slot = from.reading.excerpt(day, part.range, part.events);
+        }
+
+        @Override
+        void take() {
+            if (slot != null && closed) {
+                slot.close();
+            } else if (slot != null) {
+                part.slot = slot;
+                part.day.excerptBytesOfListener = slot.bytes() / Math.max(1, slot.listeners());
+                recent.replayAfter(from, day, slot);
             }
         }
     }

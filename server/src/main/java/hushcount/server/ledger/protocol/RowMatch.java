@@ -1,10 +1,12 @@
 package hushcount.server.ledger.protocol;
 
+import hushcount.privacy.Activity;
 import hushcount.privacy.Calibration;
 import hushcount.privacy.Delays;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.Prices;
+import hushcount.privacy.RefusedListeners;
 import hushcount.privacy.Tallies;
 import hushcount.privacy.admission.SampleAudit;
 import hushcount.server.ledger.slot.EffectLayout;
@@ -19,13 +21,14 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An effect <i>owes</i> a row for each key on which it counted, and for each of its {@linkplain SampleAudit samples}. It
  * also <i>allows</i> one row for each tier that its points spent alone decide, and one for a delay class. An effect does not say
- * which group, delay class or preference its event has. Those are left unchecked, since no choice of them raises a listener's norm.
+ * which group, delay class or preference its event has. Those are left unchecked, as are the fields of a note's two rows, since no choice of them raises a listener's norm.
  */
 final class RowMatch {
     // The bits of the rows that are owed. Those of the keys come first, by key index.
     private static final int FIRST_TALLY = Parameters.MAX_KEYS;
     private static final int DELAY_SAMPLE = FIRST_TALLY + Parameters.MAX_KEYS;
     private static final int FIRST_LEVEL = DELAY_SAMPLE + 1;
+    private static final int FIRST_NOTE = FIRST_LEVEL + Activity.LEVELS;
 
     private static final int NO_GROUP_ROW = -1;
 
@@ -84,6 +87,8 @@ final class RowMatch {
             matches = takeOwed(keyIndex)
                     && effect.isOfKey(keyIndex, fields.hash(rows, start, hash))
                     && effect.isChargedAt(keyIndex, minuteOfDay, dueStep(keyIndex, start, end));
+        } else if (RefusedListeners.isIndex(keyIndex)) {
+            matches = takeOwed(FIRST_NOTE + keyIndex - RefusedListeners.indexOf(0)) && isOfEffect(minuteOfDay);
         } else {
             totalStart = start;
             totalEnd = end;
@@ -186,6 +191,8 @@ final class RowMatch {
     private long rowsOf(int sampled) {
         return (long) samples.talliesByCapacity(sampled) << FIRST_TALLY
                 | (SampleAudit.samplesDelay(sampled) ? 1L << DELAY_SAMPLE : 0)
-                | (long) samples.levelsReached(sampled, effect.capState(0)) << FIRST_LEVEL;
+                | (long) samples.levelsReached(sampled, effect.capState(0)) << FIRST_LEVEL
+                | (long) SampleAudit.notes(sampled) << FIRST_NOTE
+                | (long) SampleAudit.notes(sampled) << (FIRST_NOTE + Parameters.MAX_KEYS);
     }
 }

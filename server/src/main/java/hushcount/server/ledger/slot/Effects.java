@@ -6,7 +6,7 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 
 /**
- * A view of effects that lie side by side. An effect is all that one counted event, or one sampled refusal, changes in
+ * A view of effects that lie side by side. An effect is all that one counted event, one sampled refusal or one note of a refused listener changes in
  * a slot. It names its listener in full, so it does not depend on how a copy has cut the listeners into slots.
  *
  * <pre>

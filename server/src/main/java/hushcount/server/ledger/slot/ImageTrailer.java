@@ -27,10 +27,15 @@ record ImageTrailer(int keys, long recordBytes, int listeners, int largestSizeBi
     }
 
     static ImageTrailer readFrom(MemorySegment image, int keys) throws IOException {
-        if (image.byteSize() < BYTES) {
+        return readFrom(image, image.byteSize(), keys);
+    }
+
+    /** From the last bytes of an image of that size. */
+    static ImageTrailer readFrom(MemorySegment end, long imageBytes, int keys) throws IOException {
+        if (imageBytes < BYTES) {
             throw new IOException("a slot's image is shorter than its trailer");
         }
-        ByteBuffer in = image.asSlice(image.byteSize() - BYTES).asByteBuffer().order(ByteOrder.LITTLE_ENDIAN);
+        ByteBuffer in = end.asSlice(end.byteSize() - BYTES).asByteBuffer().order(ByteOrder.LITTLE_ENDIAN);
         int version = in.getInt();
         if (version != VERSION) {
             throw new IOException("a slot's image has version " + version + ", and this hushcount reads " + VERSION);
@@ -45,9 +50,9 @@ record ImageTrailer(int keys, long recordBytes, int listeners, int largestSizeBi
         if (trailer.keys != keys) {
             throw new IOException("a slot's image is of a day with another number of rollups");
         }
-        if (trailer.imageBytes() != image.byteSize()) {
+        if (trailer.imageBytes() != imageBytes) {
             throw new IOException(
-                    "a slot's image has " + image.byteSize() + " bytes, and its trailer says " + trailer.imageBytes());
+                    "a slot's image has " + imageBytes + " bytes, and its trailer says " + trailer.imageBytes());
         }
         return trailer;
     }
@@ -68,6 +73,14 @@ record ImageTrailer(int keys, long recordBytes, int listeners, int largestSizeBi
 
     ImageTrailer withRecords(long bytes, int count) {
         return new ImageTrailer(keys, bytes, count, largestSizeBits, salt, filter);
+    }
+
+    ImageTrailer withFilter(IdFilter.Size other) {
+        return new ImageTrailer(keys, recordBytes, listeners, largestSizeBits, salt, other);
+    }
+
+    long offsetOfFilterLine(long idHash) {
+        return IdFilter.line(filterOffset(), filter.lines(), idHash);
     }
 
     long filterOffset() {

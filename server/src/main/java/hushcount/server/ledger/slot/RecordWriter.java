@@ -90,7 +90,7 @@ final class RecordWriter {
             int samples = takeChange(record, 0, effect + Effects.CHANGES);
             for (int at = Effects.LEAST_BYTES, rollup = 0; at < bytes; at += Effects.CHANGE_BYTES) {
                 rollup = layout.rollupOf(effect + at, rollup);
-                samples |= takeChange(record, rollup, effect + at);
+                samples = SampleAudit.joined(samples, takeChange(record, rollup, effect + at));
             }
             wrongSamples |= samples ^ RawMemory.getChar(effect, Effects.SAMPLES);
         }

@@ -78,6 +78,11 @@ final class Region implements AutoCloseable {
         return pages;
     }
 
+    /** For an image of which only a small part may be used. */
+    static HugePages reserveInSmallPages(long imageBytes) {
+        return new HugePages(RESERVED_GROWTH * imageBytes + LEAST_RESERVE_BYTES, 0);
+    }
+
     long start() {
         return start;
     }

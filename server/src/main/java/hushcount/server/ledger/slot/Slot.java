@@ -20,7 +20,7 @@ public final class Slot implements AutoCloseable {
     private @Nullable Region region;
     private boolean onlyIds;
 
-    private Slot(HashRange range, Region region) {
+    Slot(HashRange range, Region region) {
         this.range = range;
         this.region = region;
     }
@@ -77,7 +77,7 @@ public final class Slot implements AutoCloseable {
         return indexed(Region.reserve(trailer.imageBytes(), false), layout, trailer, false);
     }
 
-    private static Region indexed(HugePages pages, HeadLayout layout, ImageTrailer trailer, boolean hasMemoryToSpare) {
+    static Region indexed(HugePages pages, HeadLayout layout, ImageTrailer trailer, boolean hasMemoryToSpare) {
         var region = new Region(pages, layout, trailer, hasMemoryToSpare);
         Listeners.beginIndex(region, trailer.listeners());
         var records = new Records(layout, region.start() + Region.IMAGE_OFFSET, trailer.recordBytes());

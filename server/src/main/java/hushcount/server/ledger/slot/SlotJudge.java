@@ -52,7 +52,7 @@ public final class SlotJudge {
     }
 
     /**
-     * Sets the rollups that have a key for the next events, with a bit for each. It starts with all.
+     * Sets the key indexes that have a key for the next events, with a bit for each. It starts with all.
      *
      * @param isResend whether the id has had an effect, on any day. A rollup that stands alone may then have counted the event,
      *     though it was refused, and is not offered it again.
@@ -151,6 +151,25 @@ public final class SlotJudge {
         }
     }
 
+    /** A bit for each key index on which the keys that were judged last must {@linkplain #note note} their listener. */
+    public int dueNotes(long id) {
+        return admission.dueNotes(admission.offered & ~countedKeys, id);
+    }
+
+    /** Appends the effect for the answer of {@link #dueNotes}. The caller adds the rows. */
+    public void note(
+            Slot slot,
+            EventColumns events,
+            int event,
+            long[][] keyHashes,
+            int minuteOfDay,
+            int due,
+            ByteWriter effects) {
+        long head = turnTo(slot.region(), events, event);
+        admission.note(due);
+        record(slot.region(), head, events, event, keyHashes, minuteOfDay, true, effects);
+    }
+
     /** Loads the listener's cap states, and returns its head. A new listener's is the region's head of zeros. */
     private long turnTo(Region region, EventColumns events, int event) {
         region.makeRoomForEffect();
@@ -247,7 +266,7 @@ public final class SlotJudge {
             if ((countedKeys >>> rollup & 1) != 0
                     || admission.capStates[rollup] != Account.capState(layout.account(head, rollup))) {
                 long play = outcomeOf(keyHashes, rollup, event, minuteOfDay);
-                samples |= samplesOf(head, rollup, play);
+                samples = SampleAudit.joined(samples, samplesOf(head, rollup, play));
                 change(region, head, rollup, play);
                 effects.writeLong(play).writeLong(admission.capStates[rollup]);
                 mainPlay += Effects.ONE_MORE_ROLLUP;

@@ -11,6 +11,7 @@ import hushcount.wire.ByteWriter;
 import hushcount.wire.EventColumns;
 import hushcount.wire.SipHash;
 import hushcount.wire.SipLanes;
+import java.util.Arrays;
 
 /** The keys of a block's events, encoded and hashed. */
 public final class BlockKeys {
@@ -138,6 +139,10 @@ public final class BlockKeys {
 
     void count(int key, int event, int minute, RowSink sink) {
         sink.add(minute, hashes[key][event], bytes.array(), starts[key][event], lengths[key][event]);
+    }
+
+    byte[] copyOf(int key, int event) {
+        return Arrays.copyOfRange(bytes.array(), starts[key][event], starts[key][event] + lengths[key][event]);
     }
 
     public boolean isPreferred(int event, CompiledDayRules book) {

@@ -7,6 +7,7 @@ import hushcount.privacy.Activity;
 import hushcount.privacy.Delays;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Parameters;
+import hushcount.privacy.RefusedListeners;
 import hushcount.privacy.RuleVersions;
 import hushcount.privacy.Tallies;
 import hushcount.privacy.TallyRule;
@@ -133,6 +134,20 @@ public final class BlockRows implements Admission.Sink {
         }
         addReserved(book, minute, first, alone + 1);
         notes = first;
+    }
+
+    /** Adds an event's rows among the {@link RefusedListeners}, for the keys with these bits. */
+    public void addNotes(CompiledDayRules book, int minute, int noted, int keyBits) {
+        for (int left = keyBits; left != 0; left &= left - 1) {
+            int key = Integer.numberOfTrailingZeros(left);
+            add(minute, hashed(RefusedListeners.keyOf(keys.copyOf(key, noted))));
+            HashedKey ofEveryone = hashed(RefusedListeners.keyOfGroup(key, List.of()));
+            if (book.hasGroups(key)) {
+                addForGroup(book, minute, noted, RefusedListeners.indexOfGroups(key), ofEveryone.bytes());
+            } else {
+                add(minute, ofEveryone);
+            }
+        }
     }
 
     /** Adds all other rows. */

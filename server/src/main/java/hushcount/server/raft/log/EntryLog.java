@@ -8,6 +8,7 @@ import hushcount.server.raft.Tuning;
 import hushcount.server.raft.log.EntryIndex.Slot;
 import hushcount.server.store.DamagedFileException;
 import hushcount.server.store.HeapShares;
+import hushcount.server.store.SystemCalls;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
@@ -206,7 +207,11 @@ public final class EntryLog extends RaftLogBase {
             LogWriter.Place place = slot != null && slot.synced.isDone() ? slot.place : null;
             try {
                 if (place != null && at > checkedThrough) {
-                    checkedThrough = place.checkSegment().last();
+                    LogSegment segment = place.checkSegment();
+                    checkedThrough = segment.last();
+                    if (readsAll) {
+                        SystemCalls.dropFromCache(segment.file());
+                    }
                 }
                 if (place != null && readsAll) {
                     var _ = place.read(at);

@@ -9,7 +9,6 @@ import hushcount.server.store.FileCopier;
 import java.io.IOException;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -97,16 +96,24 @@ public final class SnapshotFetcher {
             if (last == null || !last.offer().equals(offer) || machine.mayCopy(last.bytes(), heldBytes)) {
                 String kind = offer.node().equals(doubtedNode) ? DOUBTED_KIND : KIND;
                 doubtedNode = null;
-                LongPredicate fits = bytes -> {
-                    refused = machine.mayCopy(bytes, heldBytes) ? null : new Refused(offer, bytes);
-                    return refused == null;
+                var room = new FileCopier.Room() {
+                    @Override
+                    public boolean fits(long bytes) {
+                        refused = machine.mayCopy(bytes, heldBytes) ? null : new Refused(offer, bytes);
+                        return refused == null;
+                    }
+
+                    @Override
+                    public void noteWritten(long bytes) {
+                        machine.noteCopied(bytes);
+                    }
                 };
                 copier.fetch(
                         offer.node(),
                         kind,
                         Long.toString(groupId),
                         files.incoming(),
-                        fits,
+                        room,
                         new HeldStateFiles(files, machine));
                 arrived = true;
             }

@@ -2,6 +2,7 @@ package hushcount.server.raft.log;
 
 import hushcount.server.raft.ReplicatedMachine;
 import hushcount.server.store.Manifest;
+import hushcount.server.store.SystemCalls;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -65,6 +66,7 @@ public final class StateFileCheck {
                 }
                 for (Manifest.Entry entry : entries) {
                     if (unread.contains(folder.relativize(entry.file()))) {
+                        SystemCalls.dropFromCache(entry.file());
                         entry.verify();
                         unread.remove(folder.relativize(entry.file()));
                     }

@@ -365,7 +365,8 @@ final class Appender extends LogAppenderBase {
 
     private void batchAnswered(Call call) {
         batchUnderWay = false;
-        batches.fitTo(Duration.ofNanos(System.nanoTime() - call.sentNanos()));
+        Duration took = Duration.ofNanos(System.nanoTime() - call.sentNanos());
+        batches.fitTo(took);
         AppendEntriesReplyProto reply = fromFollower(call);
         if (reply == null) {
             awaitingHeartbeat = true;
@@ -373,6 +374,7 @@ final class Appender extends LogAppenderBase {
             getFollower().updateMatchIndex(call.lastIndex());
             getFollower().updateNextIndex(call.lastIndex() + 1);
             noteProgress(reply);
+            followers.tookForABatch(node, took);
             followers.roundTrips.answered(node, term, call.sentNanos(), /* neededDisk= */ true);
             getLeaderState().onFollowerSuccessAppendEntries(getFollower());
             // A busy group's next entry is often a moment late, and a heartbeat before it would double the messages.

@@ -17,6 +17,8 @@ final class Followers {
 
     private final Map<String, Progress> heard = new ConcurrentHashMap<>();
 
+    private final Map<String, Duration> lastBatchTimes = new ConcurrentHashMap<>();
+
     final RoundTrips roundTrips;
 
     Followers(RoundTrips roundTrips) {
@@ -30,6 +32,17 @@ final class Followers {
         heard.put(node, new Progress(term, loggedIndex, appliedIndex, now, loggedNanos));
     }
 
+    void tookForABatch(String node, Duration time) {
+        lastBatchTimes.put(node, time);
+    }
+
+    /** About how long it needs at most to log all entries up to that one, since a batch holds one at least. */
+    Duration timeToLog(String node, long lastIndex) {
+        Progress progress = heard.get(node);
+        long lacking = progress == null ? 0 : Math.max(0, lastIndex - progress.loggedIndex());
+        return lastBatchTimes.getOrDefault(node, Duration.ZERO).multipliedBy(lacking);
+    }
+
     /** Whether within that time it has logged more, or had nothing left to log. */
     boolean takesEntries(String node, long term, Duration time) {
         Progress progress = heard.get(node);
@@ -41,6 +54,7 @@ final class Followers {
     /** Of those voters that have answered in this term, and within that time. A dead follower must set no pace. */
     Map<String, FollowerLag> lags(Collection<String> voters, long term, Duration silence, EntryLog log) {
         heard.keySet().retainAll(voters);
+        lastBatchTimes.keySet().retainAll(voters);
         Map<String, Progress> answering = new TreeMap<>(heard);
         answering
                 .values()

@@ -451,7 +451,11 @@ public final class RatisRun implements MachineDriver.Run {
                         .isPresent());
     }
 
-    private void transferTo(String node, Duration timeout) throws IOException {
+    /** Ratis lets no entry in meanwhile, and has the successor stand once it has the whole log. A slow link needs seconds for that. */
+    private void transferTo(String node, Duration forElection) throws IOException {
+        Duration forLog = followers.timeToLog(node, log.getNextIndex() - 1);
+        Duration timeout =
+                forElection.plus(Collections.min(List.of(forLog, link.tuning().patience())));
         change.overtake(() -> server.transferLeadership(new TransferLeadershipRequest(
                 adminId, division.getId(), link.ratisId(), 0, RaftPeerId.valueOf(node), timeout.toMillis())));
     }

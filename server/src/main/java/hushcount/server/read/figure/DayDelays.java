@@ -3,10 +3,16 @@ package hushcount.server.read.figure;
 import hushcount.formats.Minutes;
 import hushcount.privacy.Delays;
 import hushcount.privacy.KeyCodec;
+import hushcount.privacy.Rise;
+import hushcount.privacy.Tallies;
+import hushcount.privacy.TallyRule;
 import hushcount.privacy.estimate.BacklogShare;
 import hushcount.privacy.estimate.DelayedEvents;
 import hushcount.privacy.estimate.DelayedEvents.Arrivals;
 import hushcount.privacy.estimate.DelayedEvents.Noisy;
+import hushcount.privacy.estimate.SampleWeights;
+import hushcount.privacy.estimate.SampleWeights.Crossing;
+import hushcount.privacy.estimate.SampleWeights.Volume;
 import hushcount.server.read.release.Period;
 import hushcount.server.read.release.Release;
 import hushcount.server.read.release.Stop;
@@ -21,10 +27,11 @@ import java.util.stream.Stream;
 
 /** What one day's {@link Delays} can tell of the periods of some stops. They may lie in that day, or end shortly before it. */
 final class DayDelays {
-    /** A group's keys are its whole sample, and then its delay classes. */
+    /** A group's keys are its whole sample, its tally of counted events, and then its delay classes. */
     private static final int SAMPLE = 0;
 
-    private static final int FIRST_CLASS = SAMPLE + 1;
+    private static final int TALLY = SAMPLE + 1;
+    private static final int FIRST_CLASS = TALLY + 1;
 
     private static final int BYTES_PER_KEY = 120;
     /** In its encoding, in its shard's question and in the message, at up to 3 bytes a character. */
@@ -44,6 +51,12 @@ final class DayDelays {
     private final int classes;
     /** How many of them lie within the limit of the lateness. The others only hold the backlogs of outages. */
     private final int usualClasses;
+
+    /** By period of the day's rises; none on a day without tallies. */
+    private final List<Long> strides;
+
+    /** The later classes tell nothing of these stops. */
+    private int keysPerGroup = FIRST_CLASS;
 
     private final List<Integer> stops = new ArrayList<>();
     /** Of the day. */
@@ -69,6 +82,11 @@ final class DayDelays {
         midnight = Minutes.firstOf(Minutes.day(newest.minute()));
         classes = DelayedEvents.classesWithin(newest.longestDelayMinutes());
         usualClasses = DelayedEvents.classesWithin(newest.limitMinutes());
+        strides = newest.parameters().estimation().enabled()
+                ? Stream.of(TallyRule.byPeriod(newest.calibration(), 1))
+                        .map(rules -> rules[0].stride(TallyRule.COUNTED_TIER))
+                        .toList()
+                : List.of();
     }
 
     private void add(int stop, Period period) {
@@ -76,11 +94,26 @@ final class DayDelays {
         Gains gains = gainsOf(period);
         Stream.of(gains.counted, gains.movedIn, gains.movedOut)
                 .flatMap(List::stream)
-                .flatMapToInt(gain -> mayHoldABacklog(gain)
-                        ? IntStream.of(BacklogShare.edges(gain.after, gain.through))
-                        : IntStream.of(gain.after, gain.through))
-                .filter(minute -> minute >= release.firstOfDay())
-                .forEach(minute -> minutes.set(minute - midnight));
+                .forEach(gain -> {
+                    keysPerGroup = Math.max(keysPerGroup, gain.key + 1);
+                    IntStream.concat(
+                                    IntStream.of(edgesAtRises(gain)),
+                                    mayHoldABacklog(gain)
+                                            ? IntStream.of(BacklogShare.edges(gain.after, gain.through))
+                                            : IntStream.empty())
+                            .filter(minute -> minute >= release.firstOfDay())
+                            .forEach(minute -> minutes.set(minute - midnight));
+                });
+    }
+
+    /** Its own edges, and between them the minutes after which the tallies' stride changes. */
+    private int[] edgesAtRises(Gain gain) {
+        IntStream within = release.calibration().rises().stream()
+                .mapToInt(rise -> midnight + rise.minute() - 1)
+                .filter(minute -> gain.after < minute && minute < gain.through);
+        return IntStream.concat(within, IntStream.of(gain.after, gain.through))
+                .sorted()
+                .toArray();
     }
 
     /** Whether only a part of it is wanted, although all of a backlog in it may be the period's. */
@@ -99,11 +132,7 @@ final class DayDelays {
     }
 
     int valuesPerGroup() {
-        return keysPerGroup() * minutes.cardinality();
-    }
-
-    private int keysPerGroup() {
-        return FIRST_CLASS + classes;
+        return keysPerGroup * minutes.cardinality();
     }
 
     static long heapBytesOf(List<String> group, int values) {
@@ -138,16 +167,14 @@ final class DayDelays {
                         Math.max(gain.after, release.firstOfDay() - 1),
                         Math.min(gain.through, Math.min(release.minute(), period.delaysAsOf())),
                         gain.weight))
-                .filter(gain -> gain.through > gain.after && gain.key < keysPerGroup())
+                .filter(gain -> gain.through > gain.after && gain.key < FIRST_CLASS + classes)
                 .toList();
     }
 
     /** @param groups each with its values, or with none for everyone */
     Answer ask(SteadyLookUp lookUp, List<List<String>> groups) {
         List<byte[]> keys = groups.stream()
-                .flatMap(group -> IntStream.range(0, keysPerGroup())
-                        .mapToObj(key ->
-                                key == SAMPLE ? Delays.sampleKey(group) : Delays.classKey(group, key - FIRST_CLASS)))
+                .flatMap(group -> IntStream.range(0, keysPerGroup).mapToObj(key -> keyOf(group, key)))
                 .toList();
         return new Answer(
                 keys,
@@ -155,6 +182,13 @@ final class DayDelays {
                         release,
                         minutes.isEmpty() ? List.of() : keys,
                         minutes.stream().map(ofDay -> midnight + ofDay)));
+    }
+
+    private byte[] keyOf(List<String> group, int key) {
+        if (key == TALLY && !strides.isEmpty()) {
+            return Tallies.keys(release.parameters(), 0, group).get(TallyRule.COUNTED_TIER);
+        }
+        return key < FIRST_CLASS ? Delays.sampleKey(group) : Delays.classKey(group, key - FIRST_CLASS);
     }
 
     /** To be read once the look-up has been awaited. */
@@ -171,13 +205,14 @@ final class DayDelays {
         List<DelayedEvents> of(Period period) {
             Gains gains = gainsOf(period);
             List<DelayedEvents> byGroup = new ArrayList<>();
-            for (int firstKey = 0; firstKey < keys.size(); firstKey += keysPerGroup()) {
+            for (int firstKey = 0; firstKey < keys.size(); firstKey += keysPerGroup) {
                 byGroup.add(new DelayedEvents(
                         sum(firstKey, gains.counted, true),
                         sum(firstKey, gains.movedIn, true),
                         sum(firstKey, gains.movedOut, true),
                         sum(firstKey, gains.movedIn, false),
-                        sum(firstKey, gains.movedOut, false)));
+                        sum(firstKey, gains.movedOut, false),
+                        weights(firstKey, gains)));
             }
             return byGroup;
         }
@@ -187,14 +222,43 @@ final class DayDelays {
             Noisy sum = Noisy.ZERO;
             for (Gain gain : gains) {
                 if (usual == (gain.key < FIRST_CLASS + usualClasses)) {
-                    BacklogShare.Gains ofKey = (after, through) -> gained(firstKey + gain.key, after, through);
-                    sum = sum.plus(
-                            mayHoldABacklog(gain)
-                                    ? BacklogShare.of(gain.after, gain.through, gain.weight, ofKey)
-                                    : ofKey.between(gain.after, gain.through).times(gain.weight));
+                    sum = sum.plus(wanted(firstKey, gain));
                 }
             }
             return sum;
+        }
+
+        private Noisy wanted(int firstKey, Gain gain) {
+            BacklogShare.Gains ofKey = (after, through) -> gained(firstKey + gain.key, after, through);
+            return mayHoldABacklog(gain)
+                    ? BacklogShare.of(gain.after, gain.through, gain.weight, ofKey)
+                    : ofKey.between(gain.after, gain.through).times(gain.weight);
+        }
+
+        private SampleWeights weights(int firstKey, Gains gains) {
+            return strides.isEmpty()
+                    ? SampleWeights.EVEN
+                    : new SampleWeights(
+                            gains.counted.isEmpty() ? Volume.NONE : volume(firstKey, gains.counted.getFirst()),
+                            crossings(firstKey, gains.movedIn),
+                            crossings(firstKey, gains.movedOut));
+        }
+
+        private List<Crossing> crossings(int firstKey, List<Gain> gains) {
+            return gains.stream()
+                    .map(gain -> new Crossing(wanted(firstKey, gain), volume(firstKey, gain)))
+                    .filter(crossing -> crossing.sureEvents() > 0)
+                    .toList();
+        }
+
+        private Volume volume(int firstKey, Gain gain) {
+            int[] edges = edgesAtRises(gain);
+            Noisy events = Noisy.ZERO;
+            for (int at = 1; at < edges.length; at++) {
+                long stride = strides.get(Rise.periodAt(release.calibration().rises(), edges[at] - midnight));
+                events = events.plus(Volume.eventsOf(gained(firstKey + TALLY, edges[at - 1], edges[at]), stride));
+            }
+            return new Volume(gained(firstKey + SAMPLE, gain.after, gain.through), events);
         }
 
         private Noisy gained(int key, int after, int through) {

@@ -13,6 +13,7 @@ import hushcount.privacy.estimate.AlbumListening;
 import hushcount.privacy.estimate.DailyEstimator;
 import hushcount.privacy.estimate.Estimate;
 import hushcount.privacy.estimate.Estimator;
+import hushcount.privacy.estimate.RefusedCrowd;
 import hushcount.privacy.estimate.Waypoints;
 import hushcount.privacy.estimate.filter.Estimators;
 import hushcount.server.read.figure.GroupEstimators.Group;
@@ -23,14 +24,17 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalDouble;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Turns some keys' published counts of one day into figures. On a day with estimates it asks for their tallies, so its
+ * Turns some keys' published counts of one day into figures. On a day with estimates it asks for their tallies and notes, so its
  * figures can be had once the look-up has finished. Keys are given by their positions.
  */
 public final class DayFigures {
@@ -50,6 +54,7 @@ public final class DayFigures {
     private final List<@Nullable Group> groups;
 
     private final GroupEstimators estimators;
+    private final DayNotes notes;
 
     /** @param minutes those at which totals and changes start and end */
     public DayFigures(SteadyLookUp lookUp, Release release, List<byte[]> keys, int[] minutes) {
@@ -68,6 +73,7 @@ public final class DayFigures {
                 .<@Nullable Group>map(group -> group == null ? null : distinct.computeIfAbsent(group, first -> first))
                 .toList();
         estimators = lookUp.estimators(release, List.copyOf(distinct.keySet()), minutes);
+        notes = new DayNotes(lookUp, release, keys, minutes, this::usualRateOfNotes);
     }
 
     private @Nullable Group groupOf(byte[] key, PreferredKeys.Filter preferences) {
@@ -94,7 +100,7 @@ public final class DayFigures {
     }
 
     long heapBytes() {
-        return estimators.heapBytes() + (long) Integer.BYTES * groups.size();
+        return estimators.heapBytes() + notes.heapBytes() + (long) Integer.BYTES * groups.size();
     }
 
     /** The minutes whose counts {@link #total} takes beside this one's. */
@@ -116,35 +122,59 @@ public final class DayFigures {
     }
 
     public Figure total(int key, int minute, Waypoints waypoints, long count) {
-        return figure(
-                key,
-                minute,
-                Interval.ofRow(count, stddev(key, minute, minute)),
-                estimator -> estimator.total(minute - midnight, waypoints, count));
+        Interval published = Interval.ofRow(count, stddev(key, minute, minute));
+        Estimate estimate =
+                estimate(key, minute, published, estimator -> estimator.total(minute - midnight, waypoints, count));
+        return new Figure(
+                published, estimate == null ? null : notes.total(key, keyIndexOf(key), estimate, count, minute));
     }
 
     public Figure change(int key, int since, int minute, long before, Waypoints waypoints, long count) {
-        return figure(
+        Interval published = Interval.ofChange(count - before, stddev(key, since, minute));
+        Estimate estimate = estimate(
                 key,
                 minute,
-                Interval.ofChange(count - before, stddev(key, since, minute)),
+                published,
                 estimator -> estimator.change(since - midnight, minute - midnight, before, waypoints, count));
-    }
-
-    private Figure figure(int key, int minute, Interval published, Function<Estimator, Estimate> question) {
-        Group group = groups.isEmpty() ? null : groups.get(key);
-        if (group == null) {
-            return new Figure(published, null);
-        }
-        KeptShare.Table kept = keptSharesOf(keys.get(key));
-        if (!kept.rows().isEmpty()) {
-            boolean fits = estimators.ask(group, everyone -> DailyEstimator.fits(kept, everyone, minute - midnight));
-            double ofFans = AlbumListening.mostRatio(release.parameters(), KeyCodec.keyIndex(keys.get(key), 0));
-            return new Figure(published, fits ? DailyEstimator.of(kept.rows(), published, ofFans) : null);
-        }
+        Supplier<Estimate> total = () ->
+                Objects.requireNonNull(total(key, minute, waypoints, count).estimate());
         return new Figure(
                 published,
-                estimators.ask(group, estimator -> question.apply(estimator.atPrice(prices.stepOf(keys.get(key))))));
+                estimate == null
+                        ? null
+                        : notes.change(key, keyIndexOf(key), estimate, total, before, count, since, minute));
+    }
+
+    private @Nullable Estimate estimate(
+            int key, int minute, Interval published, Function<Estimator, Estimate> question) {
+        Group group = groups.isEmpty() ? null : groups.get(key);
+        if (group == null) {
+            return null;
+        }
+        KeptShare.Table kept = keptSharesOf(keys.get(key));
+        if (kept.rows().isEmpty()) {
+            return estimators.ask(group, estimator -> question.apply(estimator.atPrice(prices.stepOf(keys.get(key)))));
+        }
+        OptionalDouble growth =
+                estimators.ask(group, everyone -> DailyEstimator.growth(kept, everyone, minute - midnight));
+        return growth.isEmpty()
+                ? null
+                : DailyEstimator.of(
+                        kept.rows(),
+                        published,
+                        AlbumListening.mostRatio(release.parameters(), keyIndexOf(key)),
+                        release.parameters().versions().allowsForHeavierDays() ? growth.getAsDouble() : 1);
+    }
+
+    /** A daily rollup has no tallies to tell it. */
+    private double usualRateOfNotes(int key, RefusedCrowd crowd, int minuteOfDay) {
+        return release.parameters().hasTallies(keyIndexOf(key))
+                ? estimators.usualRateOfNotes(Objects.requireNonNull(groups.get(key)), crowd, minuteOfDay)
+                : Double.POSITIVE_INFINITY;
+    }
+
+    private int keyIndexOf(int key) {
+        return KeyCodec.keyIndex(keys.get(key), 0);
     }
 
     /** Of a running total if the minutes are the same. Many keys share it, and it takes longer than all else. */

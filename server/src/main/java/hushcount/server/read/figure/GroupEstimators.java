@@ -1,9 +1,11 @@
 package hushcount.server.read.figure;
 
 import hushcount.formats.Minutes;
+import hushcount.privacy.RefusedListeners;
 import hushcount.privacy.Tallies;
 import hushcount.privacy.estimate.Estimator;
 import hushcount.privacy.estimate.HeavyListening;
+import hushcount.privacy.estimate.RefusedCrowd;
 import hushcount.privacy.estimate.filter.Estimators;
 import hushcount.server.read.release.Release;
 import java.util.ArrayList;
@@ -27,12 +29,18 @@ final class GroupEstimators {
     private final int midnight;
     private final List<byte[]> tallyKeys = new ArrayList<>();
     private final Map<Group, Estimator> byGroup = new HashMap<>();
+    private final Map<Group, Estimator.Published> notesByGroup = new HashMap<>();
     private final Fetch tallies;
 
     GroupEstimators(SteadyLookUp lookUp, Release release, List<Group> groups, int[] minutes) {
         this.release = release;
         midnight = Minutes.firstOf(Minutes.day(release.minute()));
-        groups.forEach(this::estimatorOf);
+        for (Group group : groups) {
+            var _ = estimatorOf(group);
+            if (RefusedListeners.areNotedFor(release.parameters(), group.keyIndex)) {
+                notesByGroup.put(group, want(List.of(RefusedListeners.keyOfGroup(group.keyIndex, group.values))));
+            }
+        }
         IntStream tallyMinutes = Arrays.stream(minutes)
                 .flatMap(minute -> Estimators.tallyMinutes(release.calibration(), minute - midnight))
                 .map(minute -> midnight + minute);
@@ -46,6 +54,12 @@ final class GroupEstimators {
     /** Synchronized, since estimators remember what they have worked out. */
     synchronized <T> T ask(Group group, Function<Estimator, T> question) {
         return question.apply(Objects.requireNonNull(byGroup.get(group)));
+    }
+
+    /** As {@link RefusedCrowd#usualRate}. */
+    double usualRateOfNotes(Group group, RefusedCrowd crowd, int minuteOfDay) {
+        long notes = Objects.requireNonNull(notesByGroup.get(group)).tally(0, minuteOfDay);
+        return ask(group, estimator -> crowd.usualRate(estimator, notes, minuteOfDay));
     }
 
     private Estimator estimatorOf(Group group) {

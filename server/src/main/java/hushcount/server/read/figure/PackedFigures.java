@@ -2,13 +2,19 @@ package hushcount.server.read.figure;
 
 import hushcount.privacy.Interval;
 import hushcount.privacy.estimate.Estimate;
+import hushcount.privacy.estimate.NotedRefusals;
 import hushcount.privacy.estimate.TimingBias;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Many figures in one array, which takes a third less heap than their objects and gives the collector nothing to copy. */
 final class PackedFigures {
-    static final int BYTES_EACH = 1 + 11 * Long.BYTES + 4 * Float.BYTES;
+    static final int BYTES_EACH = 1 + Integer.BYTES + 9 * Long.BYTES + 6 * Float.BYTES;
+
+    /** A series has thousands of these arrays, so a map for each would take more than it saves. */
+    private static final int MOST_COMPARED = 64;
 
     private static final int PRESENT = 1;
     private static final int ESTIMATED = 2;
@@ -16,7 +22,11 @@ final class PackedFigures {
     private static final int WITHHOLDS_GUESS = 8;
     private static final int HOLDS_GUESS = 16;
 
+    /** These follow from a key's period and price, so many figures share them. */
+    private record Noise(double stddev, long reach, float ofNotes, float stride) {}
+
     private final ByteBuffer packed;
+    private final List<Noise> noises = new ArrayList<>(1);
 
     PackedFigures(int figures) {
         packed = ByteBuffer.allocate(figures * BYTES_EACH);
@@ -28,11 +38,11 @@ final class PackedFigures {
         }
         Interval count = figure.count();
         Estimate estimate = figure.estimate();
+        NotedRefusals noted = estimate == null ? NotedRefusals.NONE : estimate.noted();
         packed.position(position * BYTES_EACH)
                 .put((byte) (PRESENT | (estimate == null ? 0 : flagsOf(estimate))))
                 .putLong(count.count())
-                .putDouble(count.stddev())
-                .putLong(count.high() - count.count());
+                .putInt(placeOf(new Noise(count.stddev(), count.high() - count.count(), noted.noise(), noted.stride())));
         if (estimate != null) {
             packed.putLong(estimate.value())
                     .putDouble(estimate.variance())
@@ -45,8 +55,20 @@ final class PackedFigures {
                     .putFloat((float) estimate.timingBias().up())
                     .putFloat((float) estimate.timingBias().untimed())
                     .putDouble(estimate.refusedShare())
-                    .putDouble(estimate.weight());
+                    .putDouble(estimate.weight())
+                    .putFloat(noted.events())
+                    .putFloat(noted.usual());
         }
+    }
+
+    private int placeOf(Noise noise) {
+        for (int place = noises.size() - 1; place >= Math.max(0, noises.size() - MOST_COMPARED); place--) {
+            if (noises.get(place).equals(noise)) {
+                return place;
+            }
+        }
+        noises.add(noise);
+        return noises.size() - 1;
     }
 
     private static int flagsOf(Estimate estimate) {
@@ -63,10 +85,9 @@ final class PackedFigures {
             return null;
         }
         long count = packed.getLong();
-        double stddev = packed.getDouble();
-        long reach = packed.getLong();
+        Noise noise = noises.get(packed.getInt());
         return new Figure(
-                new Interval(count, stddev, count - reach, count + reach),
+                new Interval(count, noise.stddev, count - noise.reach, count + noise.reach),
                 (flags & ESTIMATED) == 0
                         ? null
                         : new Estimate(
@@ -81,6 +102,7 @@ final class PackedFigures {
                                 packed.getDouble(),
                                 (flags & UNBOUNDED) != 0,
                                 (flags & HOLDS_GUESS) != 0,
-                                (flags & WITHHOLDS_GUESS) != 0));
+                                (flags & WITHHOLDS_GUESS) != 0,
+                                new NotedRefusals(packed.getFloat(), noise.ofNotes, packed.getFloat(), noise.stride)));
     }
 }

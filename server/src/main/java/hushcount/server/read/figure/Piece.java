@@ -34,7 +34,10 @@ record Piece(Release day, int[] minutes, int from, int to, int askedKeys, long h
     /** A minute comes with three earlier ones for its estimate, each in the answer and then decoded. */
     private static final int BYTES_PER_KEY_MINUTE = 54;
 
-    private static final int TALLIES_PER_GROUP = 6;
+    /** A key's refused listeners are a second key, which is read at each minute and at the anchor before it. */
+    private static final int BYTES_PER_NOTE_MINUTE = 20;
+
+    private static final int TALLIES_PER_GROUP = 7;
     /** A group's tallies at eight minutes, and all that its estimator works out from them. */
     private static final int BYTES_PER_GROUP_MINUTE = 3000;
 
@@ -66,6 +69,11 @@ record Piece(Release day, int[] minutes, int from, int to, int askedKeys, long h
                         + (long) COPIES_OF_KEY * key.length
                         + (long) BYTES_PER_KEY_MINUTE * minutes.length
                         + (long) BYTES_PER_KEY_ANCHOR * anchors;
+                if (estimates) {
+                    bytes += BYTES_PER_KEY
+                            + (long) COPIES_OF_KEY * key.length
+                            + (long) BYTES_PER_NOTE_MINUTE * minutes.length;
+                }
                 if (estimates && groups.add(Tallies.groupOf(day.parameters(), key))) {
                     bytes += BYTES_PER_GROUP
                             + (long) TALLIES_PER_GROUP * COPIES_OF_KEY * key.length

@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
 /**
@@ -47,6 +48,11 @@ public final class SteadyLookUp {
                 .pricesOf(release.calibration())
                 .orElseThrow(() -> new Refusal(
                         503, "This node has no copy of that day's prices yet. Ask again, or ask another node."));
+    }
+
+    /** These are public too. */
+    CompletableFuture<List<List<String>>> largeGroupsOf(Release release) {
+        return counters.largeGroups(release.topology(), release.day(), release.minute());
     }
 
     Fetch ask(Release release, List<byte[]> keys, IntStream minutes) {

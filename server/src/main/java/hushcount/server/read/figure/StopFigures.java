@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Gathers the figures of a read's keys at one stop, from its pieces in the order of their days. It allocates at the first. */
 public final class StopFigures {
-    private static final int BYTES_WHEN_EMPTY = 480;
-    private static final int BYTES_PER_OPEN_SUM = 190;
+    private static final int BYTES_WHEN_EMPTY = 640;
+    private static final int BYTES_PER_OPEN_SUM = 222;
 
     private final Stop stop;
     private final int keys;

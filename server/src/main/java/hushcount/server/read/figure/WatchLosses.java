@@ -10,11 +10,9 @@ import hushcount.server.read.release.Release;
 import hushcount.server.read.release.Room;
 import hushcount.server.read.release.Stop;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -67,26 +65,23 @@ public final class WatchLosses {
                                 periods.add(new Stop(period));
                             }));
         }
-        read(lookUp, periods).forEach((window, events) -> {
-            if (events.haveManyLeft()) {
-                lacking.add(windows.get(window));
-            }
-        });
+        whereManyLeft(new GroupDelays(lookUp, room, periods, shown)).stream()
+                .mapToObj(windows::get)
+                .forEach(lacking::add);
         room.reuse((long) BYTES_PER_WINDOW * (windows.size() - lacking.size()));
     }
 
-    /** Everyone's, since the watch list has no groups. By the periods' positions. */
-    private static Map<Integer, DelayedEvents> read(SteadyLookUp lookUp, List<Stop> periods) {
-        Map<Integer, DelayedEvents> sums = new HashMap<>();
-        for (DayDelays day : DayDelays.of(periods)) {
-            DayDelays.Answer answer = day.ask(lookUp, List.of(List.of()));
-            lookUp.await();
-            for (int position : day.stops()) {
-                Period period = Objects.requireNonNull(periods.get(position).period());
-                sums.merge(position, answer.of(period).getFirst(), DelayedEvents::plus);
-            }
-        }
-        return sums;
+    /** Of everyone or of any group, since the watch list has no groups. By the periods' positions. */
+    private static BitSet whereManyLeft(GroupDelays delays) {
+        BitSet found = new BitSet();
+        BitSet inDoubt = new BitSet();
+        delays.read(List.of(GroupDelays.EVERYONE), (window, byGroup) -> {
+            DelayedEvents everyones = byGroup.getFirst();
+            found.set(window, everyones.haveManyLeft());
+            inDoubt.set(window, !everyones.haveManyLeft() && everyones.mayBeManyOfAGroup());
+        });
+        found.or(delays.whereAnyGroup(inDoubt, DelayedEvents::haveManyLeft));
+        return found;
     }
 
     public Loss of(Stop stop, byte[] key) {

@@ -27,6 +27,27 @@ public final class Denominator {
         return key;
     }
 
+    /**
+     * The part of the numerator that lies within a wider subject of the denominator. An artist's share of a label is that of her
+     * tracks on that label, whatever she has on others.
+     */
+    public static Map<String, String> partWithin(
+            Map<String, String> numerator, Map<String, String> over, Catalogue catalogue) {
+        int own = numerator.keySet().stream()
+                .mapToInt(name -> widthOf(name, catalogue))
+                .max()
+                .orElse(-1);
+        Map<String, String> part = new LinkedHashMap<>(numerator);
+        if (own > 0) {
+            over.forEach((name, value) -> {
+                if (widthOf(name, catalogue) > own) {
+                    part.put(name, value);
+                }
+            });
+        }
+        return part;
+    }
+
     /** Negative for a name that chooses no tracks, such as the region. */
     private static int widthOf(String name, Catalogue catalogue) {
         if (name.equals(catalogue.field())) {

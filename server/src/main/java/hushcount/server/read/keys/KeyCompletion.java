@@ -93,6 +93,7 @@ public final class KeyCompletion {
      * @param labels names that may only label the key's groups
      */
     public Completed withIds(Map<String, String> key, List<String> labels) {
+        Namesakes.requireNone(key, labels, catalogue);
         KeySpec rollup = rollupOf(key, labels).orElse(null);
         if (rollup == null) {
             return new Completed(key, false);
@@ -105,6 +106,15 @@ public final class KeyCompletion {
                                 name -> key.containsKey(name) || rollup.fields().contains(name))
                 ? complete(key, rollup)
                 : new Completed(key, true);
+    }
+
+    /** The same, but a key stands for the present catalogue's items if that has any. */
+    Completed byItemsIfAny(Map<String, String> key, List<String> labels) {
+        if (!hasItems(key)) {
+            return withIds(key, labels);
+        }
+        Namesakes.requireNone(key, labels, catalogue);
+        return new Completed(key, true);
     }
 
     private Optional<KeySpec> rollupOf(Map<String, String> key, List<String> labels) {

@@ -202,10 +202,7 @@ public final class KeyList {
     /** Takes a key's fields and labels. Details in place of its item stand for every item that has them. */
     void add(Map<String, String> key) {
         int namedBefore = named;
-        addEach(
-                byItems && completion.hasItems(key)
-                        ? new KeyCompletion.Completed(key, true)
-                        : completion.withIds(key, groupBy));
+        addEach(byItems ? completion.byItemsIfAny(key, groupBy) : completion.withIds(key, groupBy));
         if (named == namedBefore) {
             throw completion.notWatched();
         }

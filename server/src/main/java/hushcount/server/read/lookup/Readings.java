@@ -37,8 +37,7 @@ public final class Readings {
     /** Groups of {@code estimate.by} times days. Each has tallies and an estimator, which cost as much as some tens of counts. */
     private static final int MOST_GROUP_DAYS = Room.MOST_KEYS;
 
-    /** Smaller reads never queue behind large ones. */
-    private static final int BULK_VALUES = 2000;
+    private static final int MOST_VALUES_WITHOUT_TURN = 2000;
 
     private static final long BULK_BYTES = 8 << 20;
 
@@ -88,8 +87,10 @@ public final class Readings {
         heapBytes = StopFigures.heapBytesOf(this.stops)
                 + batches.stream().mapToLong(Piece::heapBytesOf).max().orElse(0);
         room.reserve(heapBytes);
-        if (keys.size() * values > BULK_VALUES || Piece.heapBytesOf(pieces) > BULK_BYTES) {
+        if (Piece.heapBytesOf(pieces) > BULK_BYTES) {
             room.takeTurn();
+        } else if (keys.size() * values > MOST_VALUES_WITHOUT_TURN) {
+            room.takeLookUpTurn();
         }
         delayMarks = new DelayMarks(lookUp, room, stops, shown, keys);
         watchLosses = new WatchLosses(lookUp, room, stops, shown, keys);

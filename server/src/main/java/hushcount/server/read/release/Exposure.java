@@ -5,6 +5,7 @@ import hushcount.privacy.Calibration;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Parameters;
 import hushcount.privacy.Publishing;
+import hushcount.privacy.RefusedListeners;
 import hushcount.privacy.Rise;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -12,7 +13,7 @@ import java.util.stream.IntStream;
 /**
  * What the duration of a look-up could tell about one listener.
  *
- * @param keys the most of the look-up's keys that the caps let her touch in a day
+ * @param keys the most of the look-up's keys that the caps let her touch in a day, with those of their {@link RefusedListeners} that she can
  * @param days those that it reads, but for any with a test's epsilon, which protects nobody
  */
 public record Exposure(int keys, List<Integer> days) {
@@ -55,8 +56,12 @@ public record Exposure(int keys, List<Integer> days) {
         int ofOneListener = days.stream()
                 .mapToInt(day -> keysOfOneListener(day.calibration(), readsDailyRollup))
                 .reduce(ALWAYS_COUNTED_KEYS, Math::max);
+        int notes = days.stream()
+                .mapToInt(day -> notesOfOneListener(day.parameters()))
+                .max()
+                .orElse(0);
         return new Exposure(
-                Math.min(keys, ofOneListener),
+                Math.min(keys, ofOneListener) + Math.min(keys, notes),
                 days.stream().map(day -> Minutes.day(day.minute())).toList());
     }
 
@@ -67,6 +72,13 @@ public record Exposure(int keys, List<Integer> days) {
                         .filter(key -> withDailyRollups || !isDaily(parameters, key))
                         .map(key -> parameters.capsOf(key).points())
                         .sum();
+    }
+
+    /** Each key is read with its refused listeners, among whom she is noted once for each kind of key. A group's are read like its tallies. */
+    private static int notesOfOneListener(Parameters day) {
+        return (int) IntStream.range(0, day.keys().size())
+                .filter(key -> RefusedListeners.areNotedFor(day, key))
+                .count();
     }
 
     private static boolean isDaily(Parameters day, int keyIndex) {

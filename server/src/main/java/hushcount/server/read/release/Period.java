@@ -53,7 +53,7 @@ public final class Period {
         List<Span> spans = new ArrayList<>(1);
         int firstDay = Math.max(
                 Minutes.day(Math.max(first, view.firstPossibleMinute())),
-                view.schedule().firstRetainedDay());
+                view.schedule().firstReadableDay());
         for (int day = firstDay; day <= Minutes.day(last); day++) {
             Releases.requireKnown(view, Math.max(first, Minutes.firstOf(day)));
             Releases.requireKnown(view, Math.min(last, Minutes.lastOf(day)));

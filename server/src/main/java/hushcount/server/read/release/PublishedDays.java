@@ -39,7 +39,7 @@ public record PublishedDays(
 
     /** The view must be fresh. */
     public static PublishedDays in(View view, int firstDay, String cluster, boolean seesAhead) {
-        int lastExpired = view.schedule().firstRetainedDay() - 1;
+        int lastExpired = view.schedule().firstReadableDay() - 1;
         boolean hasExpired = view.standing(Minutes.lastOf(lastExpired)) == Unreadable.PAST_RETENTION;
         Optional<Integer> inDoubt = view.progress().halted() && !view.latestKnown()
                 ? Optional.of(Minutes.day(view.progress().nextMinute()))

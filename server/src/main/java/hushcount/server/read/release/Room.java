@@ -26,6 +26,11 @@ public interface Room {
     /** Waits for one of the cores that large reads share. Long work calls it again and again, and then lets others go first. */
     void takeTurn();
 
+    /** The same for a look-up of some thousands of counts, which passes the larger reads. */
+    default void takeLookUpTurn() {
+        takeTurn();
+    }
+
     /** Waits for a turn at a little work that needs no counter. Those who have waited for the same merge all come to it at once. */
     default void takeShortTurn() {}
 

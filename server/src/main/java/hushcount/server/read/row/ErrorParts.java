@@ -45,7 +45,7 @@ final class ErrorParts {
                     estimate -> estimate.timingBias().untimed()),
             new Part("part_weight", Column.Type.REAL, Estimate::weight),
             new Part("part_refused_weight", Column.Type.REAL, estimate -> estimate.weight() * estimate.refusedShare()),
-            new Part("part_unbounded", Column.Type.FLAG, Estimate::unbounded),
+            new Part("part_unbounded", Column.Type.FLAG, Estimate::hasNoBound),
             new Part("part_guess", Column.Type.FLAG, Estimate::holdsGuess),
             new Part("part_withholds_guess", Column.Type.FLAG, Estimate::withholdsGuess));
 

@@ -11,6 +11,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * The receiving end of all streams from one sender. While any is wanted it keeps one credit open. A sender that fails or
  * stays silent too long is <em>down</em>: it gets credits that it must spend at once, ever more rarely, until it does.
+ *
+ * <p>A new credit names all streams again, although the one that it ends may have been spent already. A sender with a queue would read
+ * and send the same rows many times, and so get ever slower. So after a late answer it is <em>slow</em>: it gets one credit at a time,
+ * to be spent at once, until an answer is prompt.
  */
 final class Link {
     /** A first credit waits for a TLS handshake, and a starting node makes many. */
@@ -52,6 +56,7 @@ final class Link {
     private final Set<Stream> streams = new LinkedHashSet<>();
     private @Nullable Open open;
     private boolean up = true;
+    private boolean slow;
     private int graceMillis = CONNECTING_MILLIS;
     private int quietMillis = SHORTEST_QUIET_MILLIS;
     private int retryMillis = SHORTEST_RETRY_MILLIS;
@@ -101,14 +106,18 @@ final class Link {
     }
 
     long dueAt() {
-        return Math.min(creditAt, downAt);
+        return mayGrant() ? Math.min(creditAt, downAt) : downAt;
+    }
+
+    private boolean mayGrant() {
+        return !slow || open == null;
     }
 
     void step(long now) {
         if (now >= downAt) {
             fail(now);
         }
-        if (now >= creditAt) {
+        if (now >= creditAt && mayGrant()) {
             creditAt = FeedThread.NEVER;
             if (!up || !streams.isEmpty()) {
                 grant(now);
@@ -117,7 +126,7 @@ final class Link {
     }
 
     private void grant(long now) {
-        int quiet = up ? quietMillis : 0;
+        int quiet = up && !slow ? quietMillis : 0;
         Open granted = new Open(List.copyOf(streams), owner.streamBytes().getAsInt(), now + quiet);
         if (up) {
             // An open credit ends with this one, so its answer is due at once.
@@ -150,6 +159,7 @@ final class Link {
                     : SHORTEST_QUIET_MILLIS;
         }
         boolean wasDown = !up;
+        slow = wasDown || (slow && !newest);
         up = true;
         boolean comeBack = handOut(granted, delivery, now);
         if (open == null) {

@@ -8,6 +8,7 @@ import hushcount.formats.Minutes;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.control.PaperCluster;
 import hushcount.server.control.orders.Administration;
+import hushcount.server.control.orders.Auditing;
 import hushcount.server.control.orders.StoreOrders;
 import hushcount.server.control.release.Calendar;
 import hushcount.server.control.reports.NodeReports;
@@ -120,6 +121,20 @@ class OneBudgetTest {
     }
 
     @Test
+    void aFormerFolderThatIsEmptiedAfterTheMoveStaysEmptyThroughARestart() {
+        Run run = new Run(genesis);
+        run.publish();
+        MemoryBucket former = run.folder();
+        run.moveTo(StoreAddress.parse("s3://counts/next?region=north"));
+        for (int minute = 0; minute < 3; minute++) {
+            run.publish();
+        }
+        former.objects.clear();
+        assertThat(new Run(run.state).publish()).isTrue();
+        assertThat(former.objects).isEmpty();
+    }
+
+    @Test
     void aFolderThatIsEmptiedDuringAMarkStaysItsWriters() {
         Run run = new Run(genesis);
         run.publish();
@@ -181,8 +196,13 @@ class OneBudgetTest {
                     .orElse(from);
             claim = new FolderClaim(of.clusterId(), marks);
             marker = new ReleaseMarker(Runnable::run, OneBudgetTest.this::folderAt, claim, marks);
-            formerStores =
-                    new FormerStores(of.settings().store(), OneBudgetTest.this::folderAt, claim, marks, (_, _) -> {});
+            formerStores = new FormerStores(
+                    of.settings().store(),
+                    OneBudgetTest.this::folderAt,
+                    claim,
+                    marks,
+                    (_, _) -> {},
+                    entry -> state = Auditing.add(state, entry).next());
         }
 
         MemoryBucket folder() {

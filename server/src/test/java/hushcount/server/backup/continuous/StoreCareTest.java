@@ -328,12 +328,14 @@ class StoreCareTest {
     }
 
     @Test
-    void aClusterThatDoesNotHaveTheFolderLeavesNoMarkAndIsNotHaltedByTheWriters() throws IOException {
+    void aClusterThatDoesNotHaveTheFolderPublishesOnlyAsARehearsalAndLeavesNoMark() throws IOException {
         StoringCluster rehearsal = successorOn(DAY);
         assertThatThrownBy(rehearsal::backUp).isInstanceOf(FolderClaim.TakenException.class);
         first.publishThrough(Minutes.lastOf(DAY));
         assertThat(first.mark(1, 7).join()).isEmpty();
         Map<String, byte[]> before = Map.copyOf(bucket.objects);
+        assertThatThrownBy(() -> rehearsal.mark(1, 8).join()).hasMessageContaining("take-over-store");
+        rehearsal.paper.order(new AdminRequest.DeclareRehearsal());
         assertThat(rehearsal.mark(1, 8).join()).isEmpty();
         assertThat(bucket.objects).isEqualTo(before);
     }

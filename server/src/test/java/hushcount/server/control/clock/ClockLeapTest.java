@@ -3,8 +3,9 @@ package hushcount.server.control.clock;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.env.Clock;
-import hushcount.fixtures.KnownBug;
+import hushcount.formats.Json;
 import hushcount.rpc.RpcHandler;
+import hushcount.server.peer.PeerMethod;
 import hushcount.server.peer.Peers;
 import java.time.Duration;
 import java.util.HashMap;
@@ -191,20 +192,71 @@ class ClockLeapTest {
     @Test
     void oneSlowClockAmongThoseThatWereSetHoldsNobodyBack() {
         setByDaemon.addAll(List.of("a", "c"));
-        GROUP.forEach(node -> machines.put(node, new Machine(node, node.equals("c") ? 0 : DAY)));
+        GROUP.forEach(node -> machines.put(node, new Machine(node, node.equals("c") ? -DAY : 0)));
         letTimePass();
-        assertAllAgreeOn(DAY);
+        assertAllAgreeOn(0);
     }
 
-    /** Its nodes see exactly what those of {@link #aClockThatStartsSlowHoldsNobodyBack} do, a day later. */
     @Test
-    @KnownBug(ids = "L28", shownBy = "the time on the node whose clock is right")
     void twoOfThreeNodesThatAllStartWithClocksAheadMoveNoTime() {
         GROUP.forEach(node -> machines.put(node, new Machine(node, node.equals("c") ? 0 : DAY)));
         letTimePass();
-        assertThat(machines.get("c").clock.agreedMillis(GROUP).orElse(0))
-                .as("the time on the node whose clock is right")
-                .isLessThanOrEqualTo(START + elapsedMillis);
+        assertAllAgreeOn(0);
+        assertThat(machines.values()).allMatch(machine -> machine.clock.isDisputed(START + elapsedMillis, GROUP));
+
+        machines.remove("c");
+        letTimePass();
+        assertAllAgreeOn(0);
+    }
+
+    @Test
+    void norIfTheRightClockStartsLast() {
+        machines.clear();
+        List.of("a", "b").forEach(node -> machines.put(node, new Machine(node, DAY)));
+        letTimePass();
+        machines.put("c", new Machine("c", 0));
+        letTimePass();
+        assertAllAgreeOn(0);
+    }
+
+    @Test
+    void aClockThatStartsSlowAfterALongOutageHoldsTheOthersBackUntilItIsSetRight() {
+        startWithOneClockSlowByLessThanTheOutage();
+        machines.get("c").errorMillis = 0;
+        letTimePass();
+        assertAllAgreeOn(0);
+    }
+
+    @Test
+    void orUntilTheOperatorConfirmsTheTime() {
+        startWithOneClockSlowByLessThanTheOutage();
+        assertThat(confirm(START + elapsedMillis + DAY)).containsOnly(false);
+        letTimePass();
+        assertAllAgreeOn(-DAY);
+
+        assertThat(confirm(START + elapsedMillis - 30_000)).containsExactly(true, true, false);
+        letTimePass();
+        assertAllAgreeOn(0);
+    }
+
+    @Test
+    void aClusterIsCreatedAtTheTimeOfMostClocks() {
+        startWithOneClockSlowByLessThanTheOutage();
+        assertThat(machines.get("c").clock.foundingMillis(GROUP)).hasValue(START + elapsedMillis);
+    }
+
+    private void startWithOneClockSlowByLessThanTheOutage() {
+        elapsedMillis += 2 * DAY;
+        GROUP.forEach(node -> machines.put(node, new Machine(node, node.equals("c") ? -DAY : 0)));
+        letTimePass();
+        assertAllAgreeOn(-DAY);
+    }
+
+    private List<Boolean> confirm(long millis) {
+        return GROUP.stream()
+                .map(node -> machines.get(node).handlers.get(PeerMethod.CONFIRM_TIME))
+                .map(handler -> Json.read(handler.handle(Json.write(millis)).join(), Boolean.class))
+                .toList();
     }
 
     @Test
@@ -282,12 +334,12 @@ class ClockLeapTest {
         final SampledClock clock;
         long errorMillis;
         long suspendedMillis;
-        private RpcHandler handler;
+        private final Map<Integer, RpcHandler> handlers = new HashMap<>();
 
         Machine(String id, long errorMillis) {
             this.id = id;
             this.errorMillis = errorMillis;
-            clock = new SampledClock(this, () -> setByDaemon.contains(self()), this);
+            clock = new SampledClock(this, () -> setByDaemon.contains(self()), () -> START, this);
         }
 
         @Override
@@ -308,12 +360,14 @@ class ClockLeapTest {
         @Override
         public CompletableFuture<byte[]> call(Lane lane, String node, int method, byte[] request, Duration timeout) {
             Machine peer = machines.get(node);
-            return peer == null ? new CompletableFuture<>() : peer.handler.handle(request);
+            return peer == null
+                    ? new CompletableFuture<>()
+                    : peer.handlers.get(method).handle(request);
         }
 
         @Override
         public void register(int method, RpcHandler registered) {
-            handler = registered;
+            handlers.put(method, registered);
         }
     }
 }

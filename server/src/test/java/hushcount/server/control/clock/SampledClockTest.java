@@ -116,6 +116,6 @@ class SampledClockTest {
             @Override
             public void register(int method, RpcHandler handler) {}
         };
-        return new SampledClock(new Stopped(0, own), () -> false, peers);
+        return new SampledClock(new Stopped(0, own), () -> false, () -> NOW - 60_000, peers);
     }
 }

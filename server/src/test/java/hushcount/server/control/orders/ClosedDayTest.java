@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import hushcount.fixtures.KnownBug;
 import hushcount.formats.Json;
 import hushcount.formats.Minutes;
 import hushcount.server.admin.AdminRequest;
@@ -22,8 +21,10 @@ import hushcount.server.read.release.Releases;
 import hushcount.server.read.release.Room;
 import hushcount.server.read.release.Timeline;
 import hushcount.server.settings.Settings;
+import hushcount.server.view.LostDays;
 import hushcount.server.view.Origin;
 import hushcount.server.view.Roster;
+import hushcount.server.view.Schedule;
 import hushcount.server.view.View;
 import hushcount.server.view.View.Unreadable;
 import java.util.Collections;
@@ -106,7 +107,6 @@ class ClosedDayTest {
     }
 
     @Test
-    @KnownBug(ids = "O3047", shownBy = "an erased day whose shards are not in yet")
     void anErasedDayStaysPastTheRetentionUntilItsShardsAreIn() {
         ClosedDay backup = backUp(DAY);
         publishThrough(Minutes.lastOf(DAY + 1));
@@ -121,6 +121,29 @@ class ClosedDayTest {
         assertThat(standing(LAST_OF_DAY))
                 .as("an erased day whose shards are not in yet")
                 .isEqualTo(Unreadable.PAST_RETENTION);
+        assertThat(cluster.state.schedule().firstRetainedDay())
+                .as("for the counters")
+                .isEqualTo(DAY);
+
+        cluster.commit(new Administration(
+                        cluster.state, cluster.nodeReports, Minutes.startMillis(now), false, (_, _) -> Optional.empty())
+                .restore(new Protocol.Restoration("root", backup, true))
+                .next());
+        assertThat(standing(LAST_OF_DAY)).isInstanceOf(View.Published.class);
+    }
+
+    @Test
+    void theMinutesBeforeARestoredDaysFirstAreNotInDoubt() {
+        ClosedDay first = backUp(DAY);
+        recreateAt(Minutes.firstOf(DAY + 2), Settings.DEFAULT);
+        restore(first);
+        // As the import of the day before leaves it.
+        Schedule schedule = cluster.state.schedule();
+        cluster.commit(cluster.state.with(
+                schedule.withDays(Minutes.firstOf(DAY - 1), schedule.days()).with(LostDays.between(DAY - 1, DAY + 2))));
+
+        assertThat(standing(FIRST_MINUTE - 1)).isEqualTo(Unreadable.ABANDONED);
+        assertThat(standing(Minutes.firstOf(DAY + 1))).isEqualTo(Unreadable.UNKNOWN);
     }
 
     @Test

@@ -574,6 +574,61 @@ class ControllerBackupTest {
     }
 
     @Test
+    void norIsTheTotalSoFarCompleteThen() {
+        assertThat(budget(null, null)).containsEntry("complete", true);
+        ControllerBackup backup = backUp();
+        recreateFromCopiesAtNoonOf(0);
+        restore(backup);
+        abandon();
+        assertThat(budget(null, null)).containsEntry("complete", false);
+        assertThat(budget(DAY, DAY)).containsEntry("complete", true);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"begin", "declare-moved", "skip-store-check", "abandon-day", "declare-controller-lost"})
+    void aDayThatRestsOnAnOperatorsWordIsNamedAlsoAfterATotalLoss(String order) {
+        switch (order) {
+            case "begin" -> {
+                recreateFromCopiesAtNoonOf(1);
+                cluster.order(new AdminRequest.Claim(""));
+                cluster.order(new AdminRequest.Begin(), now, true);
+            }
+            case "abandon-day" -> {
+                recreateFromCopiesAtNoonOf(0);
+                cluster.order(new AdminRequest.Claim(""));
+                now = noonOf(1);
+                abandonNaming(0);
+            }
+            case "declare-controller-lost" -> {
+                recreateAtNoonOf(0);
+                ControllerState halted =
+                        Calendar.rescue(cluster.state, cluster.state.topology().roster());
+                cluster.commit(halted.withAudit(List.of(new AuditEntry(Instant.ofEpochMilli(now), "n1", order))));
+                abandonNaming(0);
+            }
+            case "declare-moved" -> {
+                recreateAtNoonOf(1);
+                cluster.commit(cluster.state.with(cluster.state.progress().with(Progress.Hold.COPIED)));
+                cluster.order(new AdminRequest.DeclareMoved(), now, true);
+            }
+            default -> {
+                recreateAtNoonOf(1);
+                cluster.order(new AdminRequest.SkipStoreCheck(), now, true);
+            }
+        }
+        runUntilNoonOf(2);
+        assertThat(budget(DAY + 1, DAY + 2))
+                .containsEntry("complete", false)
+                .containsEntry("days_on_operators_word", List.of("2026-03-06"));
+        assertThat(budget(DAY + 2, DAY + 2)).containsEntry("complete", true);
+
+        ControllerBackup backup = backUp();
+        recreateAtNoonOf(3);
+        restore(backup);
+        assertThat(budget(DAY + 1, DAY + 2)).containsEntry("days_on_operators_word", List.of("2026-03-06"));
+    }
+
+    @Test
     void nothingIsSaidOfWhatFollowsTheLastReleaseWhileTheStoreIsAwaited() {
         awaitsStore = true;
         assertThatThrownBy(() -> budget(null, null)).hasMessageContaining("cannot tell");

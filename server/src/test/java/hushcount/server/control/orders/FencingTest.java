@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import hushcount.env.Clock;
 import hushcount.formats.Json;
 import hushcount.server.admin.AdminRequest;
-import hushcount.server.admin.NodeRelease;
 import hushcount.server.control.PaperCluster;
 import hushcount.server.control.reports.Heartbeat;
 import hushcount.server.control.state.ControllerState;
@@ -135,20 +134,7 @@ class FencingTest {
                 .orElseThrow()
                 .topology()
                 .roster();
-        assertThat(Json.MAPPER.valueToTree(reinstated).has("suspended"))
-                .as("a field that 5.0.0 would refuse")
-                .isFalse();
-    }
-
-    @Test
-    void aNodeOfRelease5HoldsTheOrderUpAndIsSentNothing() {
-        cluster.state = cluster.state.withNext(cluster.state.topology().roster().with(Level.at(5)));
-        cluster.releases.put(members.getFirst(), new NodeRelease("5.0.0", 5, 5));
-        cluster.waitOutARestart();
-        Ruling ruling = rule(declareLost);
-        assertThat(ruling.outcome().status()).isEqualTo(409);
-        assertThat(ruling.next()).isSameAs(cluster.state);
-        assertThat(fenced).isEmpty();
+        assertThat(reinstated.suspended()).isEmpty();
     }
 
     @ParameterizedTest

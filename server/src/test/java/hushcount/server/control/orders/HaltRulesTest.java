@@ -3,6 +3,7 @@ package hushcount.server.control.orders;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import hushcount.fixtures.KnownBug;
 import hushcount.formats.Json;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.admin.Refusal;
@@ -128,6 +129,40 @@ class HaltRulesTest {
         assertThat(give("root", new AdminRequest.ApplyConfig(Settings.DEFAULT.withCellSize(50))))
                 .isTrue();
         assertThat(storeCatalogue("update", null)).isFalse();
+    }
+
+    /** A fix would take the ways out only from the owner of the authority's key. */
+    @Test
+    @KnownBug(ids = "S40", shownBy = "the order of a revoked token")
+    void aRevokedTokenThatCopiesHaveBroughtBackCannotEndTheHalt() {
+        give("root", new AdminRequest.CreateToken(Token.of("leaked", Role.OPERATOR, "secret")));
+        ControllerState copy = cluster.state;
+        give("root", new AdminRequest.RevokeToken("leaked"));
+        cluster.state = copy.with(copy.progress().with(Progress.Hold.COPIED));
+        assertThat(give("leaked", new AdminRequest.DeclareMoved()))
+                .as("the order of a revoked token")
+                .isFalse();
+    }
+
+    /** A fix would refuse the update until the restore, or until the operator says that there is no backup. */
+    @Test
+    @KnownBug(ids = "L2505", shownBy = "the catalogue after the restore")
+    void anUpdateBetweenTheAbandonmentAndTheRestoreDropsNoEarlierOne() {
+        storeCatalogue("first", null);
+        ControllerState snapshot = cluster.state;
+        now += 1000;
+        storeCatalogue("first+embargo", null);
+        Instant backedUp = Instant.ofEpochMilli(now);
+        ControllerState halted =
+                Calendar.noticeRollback(snapshot, PaperCluster.FIRST_MINUTE, 0).orElseThrow();
+        cluster.state = Calendar.abandon(
+                halted,
+                Calendar.lastDayToAbandon(halted, now),
+                halted.topology().roster().nodes());
+        now += 1000;
+        storeCatalogue(presentCatalogue() + "+update", null);
+        storeCatalogue("first+embargo", backedUp);
+        assertThat(presentCatalogue()).as("the catalogue after the restore").contains("embargo");
     }
 
     /** The cluster sees it by a witness, sees copies, or has yet to hear from the store. */

@@ -195,12 +195,9 @@ class ImportsTest {
     }
 
     @Test
-    void aLargerBudgetThanTheSettingsAndAnUnfinishedUpgradeAreRefused() {
+    void aLargerBudgetThanTheSettingsIsRefused() {
         assertThatThrownBy(() -> stage(counted(FIRST - 2, Parameters.DEFAULT.withEpsilon(3))))
                 .hasMessageContaining("budget");
-
-        cluster.state = cluster.state.withNext(cluster.state.topology().roster().with(Level.at(5)));
-        assertThatThrownBy(() -> outlook(FIRST - 2, FIRST - 2)).hasMessageContaining("finalize");
     }
 
     @Test

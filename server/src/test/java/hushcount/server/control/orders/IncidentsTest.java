@@ -3,18 +3,14 @@ package hushcount.server.control.orders;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import hushcount.formats.Json;
 import hushcount.formats.Minutes;
 import hushcount.server.admin.AdminRequest;
 import hushcount.server.control.PaperCluster;
 import hushcount.server.control.state.ControllerState;
 import hushcount.server.control.state.ControllerState.AuditEntry;
 import hushcount.server.identity.Genesis;
-import hushcount.server.settings.Lateness;
 import hushcount.server.settings.Settings;
 import hushcount.server.view.Incident;
-import hushcount.server.view.Level;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -107,18 +103,6 @@ class IncidentsTest {
         assertThat(OUTAGE.touches(List.of("track"), List.of("t"))).isTrue();
         assertThat(OUTAGE.touches(List.of("track", "region"), List.of("DE", "US")))
                 .isFalse();
-    }
-
-    @Test
-    void duringAnUpgradeNeitherAnIncidentNorAWholeDaysLatenessIsLogged() {
-        cluster.state = cluster.state.withNext(cluster.state.topology().roster().with(Level.at(5)));
-        assertThatThrownBy(() -> add(OUTAGE)).hasMessageContaining("finalize");
-
-        cluster.order(new AdminRequest.ApplyConfig(Settings.DEFAULT));
-        assertThat(cluster.state.policy().settings().lateness()).isEqualTo(Lateness.of(Duration.ofHours(1)));
-        assertThat(Json.MAPPER.writeValueAsString(cluster.state.policy().settings()))
-                .contains("\"lateness\":\"PT1H\"");
-        assertThat(Json.MAPPER.writeValueAsString(cluster.state.schedule())).doesNotContain("incidents");
     }
 
     private void add(Incident incident) {

@@ -21,7 +21,6 @@ import org.junit.jupiter.api.Test;
 class OutagesTest {
     private PaperCluster cluster;
     private Outages outages;
-    private long leaptMillis;
 
     private void start(Lateness lateness) {
         cluster = new PaperCluster(3, 0, Settings.DEFAULT.withLateness(lateness));
@@ -41,11 +40,7 @@ class OutagesTest {
         cluster.freeze(millisAt(minute));
         cluster.restarted = !isLed;
         cluster.report((_, _) -> List.of());
-        outages.mark(
-                        cluster.state,
-                        cluster.nodeReports,
-                        OptionalLong.of(millisAt(minute)),
-                        millisAt(minute) - leaptMillis)
+        outages.mark(cluster.state, cluster.nodeReports, OptionalLong.of(millisAt(minute)))
                 .ifPresent(cluster::commit);
     }
 
@@ -124,24 +119,13 @@ class OutagesTest {
     }
 
     @Test
-    void aLeaderThatWasPausedMarksThatTime() {
+    void aLeaderThatWasPausedOrSuspendedMarksThatTime() {
         start(Lateness.DAY);
         run(0, 30, true);
 
         run(180, 240, true);
 
         assertThat(incidents()).containsExactly(incident(30, 59));
-    }
-
-    @Test
-    void aClockThatLeapsWhileTheShardsAreOpenMarksNothing() {
-        start(Lateness.DAY);
-        run(0, 30, true);
-        leaptMillis = millisAt(180) - millisAt(30);
-
-        run(180, 185, true);
-
-        assertThat(incidents()).isEmpty();
     }
 
     @Test

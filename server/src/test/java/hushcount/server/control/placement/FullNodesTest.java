@@ -7,6 +7,7 @@ import hushcount.server.admin.AdminRequest;
 import hushcount.server.admin.Status.NodeStatus;
 import hushcount.server.control.PaperCluster;
 import hushcount.server.control.status.Diagnosis;
+import hushcount.server.view.Placement;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -78,6 +79,22 @@ class FullNodesTest {
 
         cluster.settle();
         assertThat(copiesOn("n1", cluster)).isEqualTo(3);
+    }
+
+    @Test
+    void noCounterMovesToANodeWhoseListenersDoNotFitUntilEventsWouldStop() {
+        PaperCluster cluster = new PaperCluster(9, 3);
+        cluster.settle();
+        List<Placement> counters = cluster.state.topology().counters();
+        IntStream.rangeClosed(2, 9).forEach(node -> cluster.spareMemory.put("n" + node, 1500L << 20));
+        cluster.spareMemory.put("n1", 300L << 20);
+        cluster.leadBytes = shard -> (long) (shard.share() * 9 * PaperCluster.MEMORY_BYTES / 2);
+        cluster.plan();
+        assertThat(cluster.state.topology().counters()).isEqualTo(counters);
+
+        cluster.spareMemory.put("n1", 1L << 20);
+        cluster.plan();
+        assertThat(cluster.state.topology().counters()).isNotEqualTo(counters);
     }
 
     @Test

@@ -21,6 +21,7 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -116,6 +117,25 @@ class ShiftPlannerTest {
     }
 
     @Test
+    void theMachineThatReplacesASlowNodeGetsAWholeShare() {
+        UnevenMachines machines = even(4, USUAL);
+        machines.speeds.put("n1", 0.4);
+        machines.run(900);
+        PaperCluster cluster = machines.cluster;
+        assertThat(leaders(cluster)).doesNotContain("n1");
+
+        cluster.loads.clear();
+        cluster.order(new AdminRequest.Drain("n1"));
+        cluster.order(new AdminRequest.AddNode(PaperCluster.node(4, 0)));
+        cluster.settle();
+
+        assertThat(leaders(cluster).stream().collect(groupingBy(node -> node, counting())))
+                .containsOnlyKeys("n2", "n3", "n4", "n5")
+                .allSatisfy((_, leads) ->
+                        assertThat(leads).isEqualTo(leaders(cluster).size() / 4));
+    }
+
+    @Test
     void aNodeThatBecomesFastAgainGetsWorkBack() {
         UnevenMachines machines = even(9, USUAL);
         double wholeRate = machines.rate();
@@ -139,6 +159,44 @@ class ShiftPlannerTest {
         machines.run(300);
 
         assertThat(machines.changes).isZero();
+    }
+
+    /** One that is 1.4 times slower is relieved only once it is over 70% busy. */
+    @ParameterizedTest(name = "{0} times slower at {1} of the whole rate")
+    @CsvSource({"1.4, 0", "1.4, 0.35", "1.2, 0.7"})
+    void aNodeThatIsOnlySomewhatSlowerKeepsItsWork(double slower, double load) {
+        UnevenMachines machines = even(10, USUAL);
+        machines.offered = load * machines.rate();
+        machines.speeds.put("n1", 1 / slower);
+        machines.run(1800);
+
+        assertThat(machines.changes).isZero();
+    }
+
+    @Test
+    void aNodeThatIsFarSlowerInEveryThirdMomentKeepsItsWork() {
+        UnevenMachines machines = even(9, USUAL);
+        machines.offered = 0.3 * machines.rate();
+        for (int moment = 0; moment < 200; moment++) {
+            machines.speeds.put("n1", moment % 3 == 0 ? 0.4 : 1);
+            machines.run(3);
+        }
+
+        assertThat(machines.changes).isZero();
+    }
+
+    @Test
+    void workStaysShiftedThroughTheSlowNodesRestart() {
+        UnevenMachines machines = even(9, USUAL);
+        machines.speeds.put("n1", 0.5);
+        machines.run(900);
+        machines.cluster.down.add("n1");
+        machines.run(15);
+        machines.cluster.down.clear();
+        for (int minute = 0; minute < 5; minute++) {
+            machines.run(60);
+            assertThat(leaders(machines.cluster)).doesNotContain("n1");
+        }
     }
 
     @Test
@@ -259,7 +317,8 @@ class ShiftPlannerTest {
     void aNodeThatHadToGiveUpACopyGetsNoSecondLead() {
         PaperCluster cluster = new PaperCluster(3, 3);
         Shift shed = Shift.none("n2", Duty.LEDGER_COPY).giving(1, 0);
-        cluster.commit(cluster.state.with(cluster.state.policy().withShifts(List.of(shed))));
+        Shift taken = Shift.none("n3", Duty.LEDGER_COPY).taking(1, 0);
+        cluster.commit(cluster.state.with(cluster.state.policy().withShifts(List.of(shed, taken))));
         Map.of("n1", 99, "n2", 40, "n3", 50).forEach((node, busy) -> cluster.loads.put(node, new Load(busy, Map.of())));
         for (int second = 0; second < 125; second++) {
             cluster.plan();

@@ -23,6 +23,7 @@ import hushcount.server.ledger.ListenerSize;
 import hushcount.server.settings.Lateness;
 import hushcount.server.settings.Settings;
 import hushcount.server.settings.SettingsToml;
+import hushcount.server.store.MemoryShares;
 import hushcount.server.view.Day;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
@@ -42,6 +43,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The cluster's first whole day has a plan, and the next one's is due. */
 class CapPlannerTest {
+    private static final long PLANNED_BYTES = new MemoryShares(PaperCluster.MEMORY_BYTES).plannedForListeners();
     private static final int MIDNIGHT = PaperCluster.FIRST_MINUTE + 60;
     private static final long DUE_MILLIS = Minutes.startMillis(MIDNIGHT + 23 * 60);
     private static final long HURRIED_MILLIS = Minutes.startMillis(MIDNIGHT + 23 * 60 + 50);
@@ -231,7 +233,7 @@ class CapPlannerTest {
         Parameters day = answeredWith(listeners, events / new TallyRule(today, 0).stride(TallyRule.COUNTED_TIER));
 
         assertThat(listeners / 3 * ListenerSize.inMemory(day, day.caps().points() / 2))
-                .isBetween(PaperCluster.MEMORY_BYTES * 5 / 16, PaperCluster.MEMORY_BYTES * 3 / 8);
+                .isBetween(PLANNED_BYTES * 5 / 6, PLANNED_BYTES);
     }
 
     @ParameterizedTest
@@ -248,6 +250,6 @@ class CapPlannerTest {
 
         // Each of the three nodes leads a third of the listeners.
         assertThat(listeners / 3 * ListenerSize.inMemory(day, day.caps().points()))
-                .isBetween(PaperCluster.MEMORY_BYTES * 5 / 16, PaperCluster.MEMORY_BYTES * 3 / 8);
+                .isBetween(PLANNED_BYTES * 5 / 6, PLANNED_BYTES);
     }
 }

@@ -66,7 +66,22 @@ class CeilingPlansTest {
     }
 
     @Test
-    void settingsThat6AcceptedStillOpenAndGoWithoutTheWatchListButImportNoDayWithIt() {
+    void settingsThat6AcceptedAtTheCeilingsDeltaPassItAtNoSmallerOne() {
+        double epsilon = largestAccepted(WEEK, "watch.share = 0").privacy().epsilon();
+        ControllerState state =
+                new PaperCluster(3, 0, settings(1.1 * epsilon, "watch.share = 0\nprivacy.delta = 1e-12")).state;
+        CeilingGuard guard = new CeilingGuard(WEEK);
+        List<Parameters> spent = new ArrayList<>();
+        for (int day = 0; day < 7; day++) {
+            state = freeze(state, guard, false);
+            spent.add(state.schedule().days().getLast().plan().calibration().parameters());
+        }
+
+        assertThat(Guarantee.ofDays(spent).epsilon()).isBetween(0.95, 1.0);
+    }
+
+    @Test
+    void settingsThat6AcceptedStillOpenAndGetEveryPlanButImportNoDayAboveItsShare() {
         Settings settings =
                 settings(largestAccepted(WEEK, "watch.share = 0").privacy().epsilon(), "watch.share = 0.5");
         assertThatThrownBy(() -> WEEK.check(settings)).hasMessageContaining("above the ceiling");

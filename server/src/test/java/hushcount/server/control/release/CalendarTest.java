@@ -110,6 +110,23 @@ class CalendarTest {
     }
 
     @Test
+    void copiesOfWhichOnlyOneHasTheNewSaltYetDoNotDisagree() {
+        var draw = new Salting.Draw(FIRST_MINUTE, 0x9e3779b97f4a7c15L);
+        cluster.state =
+                cluster.state.with(cluster.state.progress().with(Salting.NONE.after(draw, Salting.NONE.custody(), 0)));
+        var diagnosis = new Diagnosis(cluster.state, cluster.nodeReports);
+        for (long rowsMore : List.of(0L, 1L)) {
+            cluster.report((node, _) -> switch (node) {
+                case "n1" -> List.of(new Claim(1, 0, draw.seed() + rowsMore));
+                case "n2" -> List.of(new Claim(2, 0, 0));
+                default -> List.of();
+            });
+            assertThat(diagnosis.withheld(OptionalLong.of(0)).reason())
+                    .contains(rowsMore == 0 ? "a new salt" : "disagree");
+        }
+    }
+
+    @Test
     void aMinuteThatOnlyWaitsForItsSaltIsNotBlamedOnItsRows() {
         cluster.report((_, shard) -> List.of(new Claim(shard, 0, 0)));
         assertThat(withheld().reason()).contains("confirmed the salt");

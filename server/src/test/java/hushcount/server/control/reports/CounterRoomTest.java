@@ -50,6 +50,18 @@ class CounterRoomTest {
     }
 
     @Test
+    void rowsAreLimitedWhileTheCountersStayBehindAsForAWithheldRelease() {
+        PaperCluster cluster = new PaperCluster(3, 0);
+        cluster.waitOutARestart();
+        assertThat(allowance(cluster)).isEqualTo(RowAllowance.UNLIMITED);
+
+        cluster.furtherSealedMinutes = 2;
+        cluster.waitOutARestart();
+        assertThat(allowance(cluster).bytes())
+                .isBetween(1L, new MemoryShares(PaperCluster.MEMORY_BYTES).countersBeforeRefusing());
+    }
+
+    @Test
     void aLeaderThatHasHeardNobodyLiftsNoLimitAndRelease6SetsNone() {
         RowAllowance stopped = new RowAllowance(0);
         assertThat(allowance(new PaperCluster(3, 0)).or(stopped)).isEqualTo(stopped);

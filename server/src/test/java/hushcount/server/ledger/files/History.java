@@ -18,7 +18,9 @@ import java.lang.reflect.Proxy;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** A day's effects as a leader would log them, kept whole in memory, and the check that files hold exactly a part of them. */
@@ -101,6 +103,7 @@ public final class History {
             assertThat(slot.range().first()).as("slots tile the range").isEqualTo(next);
             next = slot.range().last() + 1;
             assertSlot(reading, slot.range(), day, count);
+            assertExcerpt(reading, slot.range(), day, count);
         }
         assertThat(slots.isEmpty() || next == range.last() + 1).isTrue();
     }
@@ -138,12 +141,36 @@ public final class History {
             assertThat(held.stream().allMatch(effect -> opened.mayHaveId(held.listenerHash(effect), held.id(effect))))
                     .as("the filter has every id")
                     .isTrue();
-            assertThat(laterEffectsOf(opened)).isEqualTo(laterEffectsOf(expected));
+            assertThat(laterEffectsOf(opened, listeners)).isEqualTo(laterEffectsOf(expected, listeners));
+        }
+    }
+
+    /** For the ids of a few of the effects, which the files need not hold yet. */
+    private void assertExcerpt(Reading reading, HashRange range, int day, int count) throws IOException {
+        Effects all = within(range, 0, size());
+        Effects held = within(range, 0, count);
+        var random = new SplittableRandom(count);
+        int wanted = 1 + random.nextInt(40);
+        Set<Id> asked = all.stream()
+                .filter(_ -> random.nextInt(all.mostCount()) < wanted)
+                .mapToObj(effect -> idOf(all, effect))
+                .collect(Collectors.toSet());
+        var events = new IdQueries();
+        asked.forEach(id -> events.add(id.listener().hash(), id.listener().tag(), id.id()));
+        List<Listener> theirs = asked.stream().map(Id::listener).distinct().toList();
+
+        try (Slot excerpt = reading.excerpt(day, range, events);
+                Slot expected = Slot.empty(CALIBRATION, range, 0)) {
+            expected.replay(held);
+            assertThat(excerpt.listeners()).isLessThanOrEqualTo(2 * theirs.size());
+            assertThat(held.stream().mapToObj(effect -> idOf(held, effect)).filter(asked::contains))
+                    .allMatch(id -> excerpt.mayHaveId(id.listener().hash(), id.id()));
+            assertThat(laterEffectsOf(excerpt, theirs)).isEqualTo(laterEffectsOf(expected, theirs));
         }
     }
 
     /** They show each listener's cap state, and the plays of a few keys. */
-    private byte[] laterEffectsOf(Slot slot) {
+    private static byte[] laterEffectsOf(Slot slot, List<Listener> listeners) {
         var judge = new SlotJudge(CALIBRATION);
         var later = new ByteWriter();
         for (Listener listener : listeners) {

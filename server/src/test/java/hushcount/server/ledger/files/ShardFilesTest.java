@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import hushcount.env.Environment;
 import hushcount.server.ledger.slot.AuditException;
 import hushcount.server.ledger.slot.Effects;
+import hushcount.server.ledger.slot.Slot;
 import hushcount.server.raft.host.DamageTest;
 import hushcount.server.store.DamagedFileException;
 import hushcount.server.store.Directories;
@@ -81,6 +82,30 @@ class ShardFilesTest {
                 .max(Comparator.comparingLong(file -> file.toFile().length()))
                 .orElseThrow());
         assertThatThrownBy(() -> Manifest.verify(root.resolve("snapshot"))).isInstanceOf(DamagedFileException.class);
+    }
+
+    @Test
+    void anExcerptReadsAFewBlocksOfItsImage() throws IOException {
+        var history = new History(2, 4000, 60_000);
+        try (ShardFiles files = empty(new Limits(1, 1, 1 << 30, 64))) {
+            history.append(files, DAY, 0, history.size());
+            while (files.work()) {}
+            assertThat(files.tailBytes()).isZero();
+            assertThat(SlotInfo.bytesOf(files.slots(DAY))).isGreaterThan(500_000);
+            Effects last = history.between(history.size() - 1, history.size());
+            var event = new IdQueries();
+            event.add(last.listenerHash(last.offset()), last.listenerTag(last.offset()), last.id(last.offset()));
+
+            try (Reading reading = files.reading()) {
+                reading.excerpt(DAY, HashRange.ALL, event).close();
+                long before = files.traffic().readBytes();
+                try (Slot excerpt = reading.excerpt(DAY, HashRange.ALL, event)) {
+                    assertThat(excerpt.mayHaveId(last.listenerHash(last.offset()), last.id(last.offset())))
+                            .isTrue();
+                }
+                assertThat(files.traffic().readBytes() - before).isLessThan(25_000);
+            }
+        }
     }
 
     @Test

@@ -12,6 +12,7 @@ import hushcount.server.ledger.Fixtures.Event;
 import hushcount.server.ledger.state.DayRules;
 import hushcount.server.ledger.state.Entry;
 import hushcount.server.ledger.state.Standing;
+import hushcount.server.raft.BusyException;
 import hushcount.server.raft.Replica;
 import hushcount.server.view.ManualClock;
 import hushcount.wire.EventBatch;
@@ -166,6 +167,55 @@ class OverloadTest {
         assertThat(hasNeededRelief).isFalse();
 
         run(10, speed, offered);
+        assertThat(hasNeededRelief).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 4})
+    void soDoesOneWhoseProducersEachWaitForTheirLastSlowAnswer(int producers) {
+        for (int request = 0; request < 40; request++) {
+            assertThat(hasNeededRelief && request < 30).isFalse();
+            for (int producer = 0; producer < producers; producer++) {
+                var _ = proposer.submit(BATCHES.getFirst());
+            }
+            run(0.9, 0, 0);
+            judge(1e6);
+            run(0.02, 0, 0);
+        }
+
+        assertThat(hasNeededRelief).isTrue();
+        assertThat(proposer.staysSlow()).isTrue();
+        assertThat(proposer.isStrained()).isTrue();
+
+        run(4, 5, 1);
+        assertThat(proposer.staysSlow()).isFalse();
+    }
+
+    @Test
+    void aFailedHandOverDoesNotStartTheHalfMinuteAnew() {
+        run(35, 0, 0.1);
+        for (int tick = 0; tick < 8 * TICKS_A_SECOND; tick++) {
+            while (!withJudge.isEmpty()) {
+                withJudge.removeFirst().verdicts().completeExceptionally(new BusyException(1));
+            }
+            run(1.0 / TICKS_A_SECOND, 0, 0.5);
+        }
+
+        assertThat(proposer.staysSlow()).isTrue();
+    }
+
+    /** Producers that were refused pause, and a slot may be opened anew at any time. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+    void noBriefRespiteMakesASlowLeaderPassForSound(long seed) {
+        var respites = new SplittableRandom(seed);
+        for (int round = 0; round < 8; round++) {
+            run(respites.nextInt(6, 12), 0.5, 3);
+            isOpeningSlots = respites.nextBoolean();
+            run(respites.nextDouble(0.3, 1), 100, respites.nextBoolean() ? 0 : 0.1);
+            isOpeningSlots = false;
+        }
+
         assertThat(hasNeededRelief).isTrue();
     }
 

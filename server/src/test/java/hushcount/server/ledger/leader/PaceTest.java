@@ -12,14 +12,33 @@ class PaceTest {
     private final Pace pace = new Pace(0);
 
     @Test
-    void aSteadyStreamIsPacedButOneCallerAtATimeIsNot() {
+    void oneCallerAtATimeIsNotPaced() {
         for (int entry = 0; entry <= Pace.BURST; entry++) {
             assertThat(send(0, 1)).isZero();
         }
+        assertThat(send(0, 1)).isEqualTo(GAP_NANOS);
+        assertThat(send(GAP_NANOS, 1)).as("after one vain wait").isEqualTo(GAP_NANOS);
+    }
+
+    @Test
+    void aSteadyStreamIsPacedUntilOneWaitIsInVain() {
+        for (int entry = 0; entry <= Pace.BURST; entry++) {
+            assertThat(send(0, 5)).isZero();
+        }
         assertThat(send(0, 5)).isEqualTo(GAP_NANOS);
         assertThat(send(GAP_NANOS, 1)).isEqualTo(2 * GAP_NANOS);
-        assertThat(send(2 * GAP_NANOS, 1)).isEqualTo(3 * GAP_NANOS);
-        assertThat(send(3 * GAP_NANOS, 1)).isEqualTo(3 * GAP_NANOS);
+        assertThat(pace.nanosUntilNext(2 * GAP_NANOS, 5, 2 * GAP_NANOS))
+                .as("after one vain wait")
+                .isZero();
+    }
+
+    @Test
+    void oneCallerAtATimeWaitsTwiceAtMostForACrowdThatHasLeft() {
+        send(0, 5);
+
+        assertThat(send(100 * MILLI, 1)).isEqualTo(100 * MILLI + GATHERING_NANOS);
+        assertThat(send(200 * MILLI, 1)).isEqualTo(200 * MILLI + GATHERING_NANOS);
+        assertThat(send(300 * MILLI, 1)).isEqualTo(300 * MILLI);
     }
 
     @Test

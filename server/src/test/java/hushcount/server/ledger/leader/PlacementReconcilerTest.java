@@ -119,6 +119,19 @@ class PlacementReconcilerTest {
     }
 
     @Test
+    void aNodeThatNeededReliefTakesItsLeadBackOnlyWithProcessorTimeToSpare() {
+        c.relieved();
+        clock.nanos = Duration.ofMinutes(1).toNanos();
+        loads.put("c", new LeadLoad(0, 3, 0.75));
+        assertThat(a.isFit("c", 1, 100, LeaderFitness.REST_BEFORE_RETURN).join())
+                .isFalse();
+
+        loads.put("c", new LeadLoad(0, 3, 0.5));
+        assertThat(a.isFit("c", 1, 100, LeaderFitness.REST_BEFORE_RETURN).join())
+                .isTrue();
+    }
+
+    @Test
     void aNodeTakesOneLeadAtATime() {
         var other = new LedgerShard(2, HashRange.ALL, Placement.on(NODES), 0, 0, null);
         assertThat(a.canRelieve("c", SHARD, 100).join()).isTrue();

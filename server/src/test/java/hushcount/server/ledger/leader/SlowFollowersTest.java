@@ -2,9 +2,10 @@ package hushcount.server.ledger.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import hushcount.fixtures.KnownBug;
 import hushcount.server.raft.FollowerLag;
 import hushcount.server.view.ManualClock;
+import hushcount.server.view.Placement;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -22,7 +23,8 @@ class SlowFollowersTest {
     private long loggedBytes;
     private long doneBytes;
     private boolean isSilent;
-    private boolean canBeReplaced;
+    private boolean mayBeReplaced;
+    private Placement placement = Placement.on(List.of("leader", "prompt", "slow"));
 
     @ParameterizedTest
     @CsvSource({"0.05, 1", "0.05, 2", "0.1, 0.3", "0.5, 1", "0.9, 1", "1, 2", "1, 8", "5, 100"})
@@ -60,12 +62,36 @@ class SlowFollowersTest {
 
     @ParameterizedTest
     @ValueSource(doubles = {0, 0.05, 0.5})
-    void oneThatAnotherNodeCanReplaceIsNamedAndSlowsNobody(double speed) {
-        canBeReplaced = true;
+    void oneThatAnotherNodeReplacesIsNamedAndSlowsNobody(double speed) {
+        mayBeReplaced = true;
         assertThat(run(20, speed)).isOne();
         assertThat(followers.laggards()).containsExactly("slow");
+        assertThat(run(20, speed)).isOne();
+        placement = new Placement(placement.members(), List.of("leader", "prompt", "new"));
         assertThat(run(300, speed)).isOne();
         assertThat(followers.laggards()).containsExactly("slow");
+    }
+
+    @ParameterizedTest(name = "the other follower is moving: {0}")
+    @ValueSource(booleans = {false, true})
+    void oneWhoseMoveNeverBeginsSetsThePaceAfterAll(boolean otherMoves) {
+        mayBeReplaced = true;
+        placement = otherMoves ? new Placement(placement.members(), List.of("leader", "new", "slow")) : placement;
+        run(180, 0.5);
+
+        assertThat((loggedBytes - doneBytes) / (0.5 * OFFERED_A_SECOND)).isLessThan(5);
+    }
+
+    @Test
+    void fallingSilentNowAndThenIsNoExcuse() {
+        mayBeReplaced = true;
+        for (int round = 0; round < 20; round++) {
+            isSilent = true;
+            run(1, 0.5);
+            isSilent = false;
+            run(29, 0.5);
+        }
+        assertThat((loggedBytes - doneBytes) / (0.5 * OFFERED_A_SECOND)).isLessThan(5);
     }
 
     @Test
@@ -98,9 +124,6 @@ class SlowFollowersTest {
     }
 
     @Test
-    @KnownBug(
-            ids = {"H362", "H439"},
-            shownBy = "the seconds that a failover would wait")
     void soDoesOneWhoseFitsAreHalfAMinuteApart() {
         for (int fit = 0; fit < 20; fit++) {
             run(29, 0);
@@ -149,7 +172,8 @@ class SlowFollowersTest {
                                 : Map.of(
                                         "slow", new FollowerLag(doneBytes, loggedBytes - doneBytes),
                                         "prompt", new FollowerLag(loggedBytes, 0)),
-                        canBeReplaced);
+                        placement,
+                        mayBeReplaced);
             }
             if (followers.admit(BATCH_BYTES)) {
                 admitted++;

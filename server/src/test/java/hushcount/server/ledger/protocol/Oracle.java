@@ -4,6 +4,7 @@ import static hushcount.server.ledger.Fixtures.FIELDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import hushcount.formats.Minutes;
+import hushcount.privacy.admission.SampleAudit;
 import hushcount.server.ledger.Fixtures;
 import hushcount.server.ledger.Fixtures.Event;
 import hushcount.server.ledger.slot.Effects;
@@ -122,7 +123,13 @@ final class Oracle {
             Effects effects = part.effects();
             for (int at : effects.stream().toArray()) {
                 Event event = Objects.requireNonNull(events.get(new Id(effects.listenerHash(at), effects.id(at))));
-                steps.add(new Step(event, part.day(), effects.mark(at)));
+                // The reference notes a listener in the same step in which it counts or tallies her event.
+                boolean isSecondEffect = SampleAudit.notes(effects.samples(at)) != 0
+                        && !steps.isEmpty()
+                        && steps.getLast().event.equals(event);
+                if (!isSecondEffect) {
+                    steps.add(new Step(event, part.day(), effects.mark(at)));
+                }
             }
         }
         return steps;

@@ -25,10 +25,25 @@ class SealOrderTest extends LoneLeader {
         assertThat(answers.getLast().minute(1)).isEqualTo(NOON);
     }
 
+    /** Whether a round needs an excerpt depends on who has events in it. */
+    @Test
+    void oneListenersClosedSlotDoesNotMoveAnothersEventIntoTheNextMinute() {
+        leader.allowance = 0;
+        leader.judging.step();
+        submit(T0, Fixtures.batch(OTHER_LISTENERS));
+        assertThat(leader.reads).as("the excerpt").isNotEmpty();
+        submit(T0 + Minutes.MILLIS);
+        run(true);
+
+        assertThat(answers.getLast().verdict(0)).isEqualTo(Verdict.COUNTED);
+        assertThat(answers.getLast().minute(0)).isEqualTo(NOON);
+    }
+
     @Test
     void aSealDoesNotWaitForSlotsToOpen() {
         leader.allowance = 0;
         leader.judging.step();
+        leader.allowance = Long.MAX_VALUE / 4;
         submit(T0, Fixtures.batch(OTHER_LISTENERS));
         submit(T0 + Minutes.MILLIS);
 

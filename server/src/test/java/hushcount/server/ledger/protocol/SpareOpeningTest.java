@@ -90,7 +90,9 @@ class SpareOpeningTest implements Request.Reply {
 
     /** Time passes here only as reads are let through. */
     @Test
-    @KnownBug(ids = "H20", shownBy = "slots that one event waits for")
+    @KnownBug(
+            ids = {"H20", "H2652"},
+            shownBy = "slots that one event waits for")
     void aColdLeadersFirstVerdictDoesNotWaitForAllItsListeners(@TempDir Path directory) throws IOException {
         try (var leader = copyIn(directory.resolve("leader"));
                 var heir = copyIn(directory.resolve("heir"))) {

@@ -109,9 +109,9 @@ class SlotAuditTest {
         }
     }
 
-    /** The bits are those of a tally, of the delays and of a level. */
+    /** The bits are those of a tally, of the delays, of a level and of a note. */
     @ParameterizedTest
-    @ValueSource(ints = {0, 8, 9})
+    @ValueSource(ints = {0, 8, 9, 14})
     void aSampleThatTheCapStatesDoNotShow(int bit) {
         Calibration day = Calibration.of(Parameters.DEFAULT);
         try (TestShard leader = new TestShard(day);

@@ -5,6 +5,7 @@ import hushcount.privacy.Activity;
 import hushcount.privacy.Delays;
 import hushcount.privacy.KeyCodec;
 import hushcount.privacy.Parameters;
+import hushcount.privacy.RefusedListeners;
 import hushcount.privacy.Tallies;
 import hushcount.privacy.admission.Admission;
 import hushcount.privacy.admission.CapRule;
@@ -21,7 +22,7 @@ import java.util.stream.Collectors;
 public final class ReferenceLedger {
     public record Ruling(Verdict verdict, int minute) {}
 
-    /** What an event would be told, and whether it would be counted or tallied. */
+    /** What an event would be told, and whether it would be counted, tallied or noted. */
     public record Forecast(Ruling ruling, boolean changes) {}
 
     private record Id(int user, long id) {}
@@ -40,9 +41,16 @@ public final class ReferenceLedger {
     private long time;
     private long horizon;
     private boolean wouldChange;
+    private int notingKeys = -1;
 
     public ReferenceLedger(long startMillis) {
         this.startMillis = startMillis;
+    }
+
+    /** For the older judge, whose days all came before the refused listeners. */
+    public ReferenceLedger withoutNotes() {
+        notingKeys = 0;
+        return this;
     }
 
     public Map<Integer, Map<String, Long>> counts() {
@@ -144,6 +152,7 @@ public final class ReferenceLedger {
         boolean fits = fit == CapRule.Fit.FITS;
         if (!keeps) {
             wouldChange = fits
+                    || admission.dueNotes(notingKeys, event.id()) != 0
                     || (admission.samplesRefusal(ofDay, event.id())
                             && !talliedAsCapped.containsKey(new Holder(day.day(), event.user(), "" + event.id())));
             return fits ? new Ruling(Verdict.COUNTED, minute) : new Ruling(Verdict.valueOf("CAPPED_" + fit.name()), 0);
@@ -153,6 +162,21 @@ public final class ReferenceLedger {
                 && admission.samplesRefusal(ofDay, event.id())
                 && talliedAsCapped.putIfAbsent(new Holder(day.day(), event.user(), "" + event.id()), minute) == null) {
             admission.sampleRefusal(ofDay, event.id(), sink);
+        }
+        int notes = admission.dueNotes(notingKeys & ~countedKeys, event.id());
+        admission.note(notes);
+        for (int index = 0; index < keys.size(); index++) {
+            if ((notes >>> index & 1) != 0) {
+                countReserved(
+                        minute,
+                        RefusedListeners.keyOfGroup(
+                                index,
+                                groupsOf(event, day.calibration().parameters(), index)
+                                        .getLast()));
+                count(
+                        minute,
+                        RefusedListeners.indexOf(index) + ":" + keys.get(index).key());
+            }
         }
         Arrays.setAll(states, index -> admission.capStates[index]);
         if (!fits) {

@@ -120,7 +120,7 @@ class LedgerModelTest {
         private final List<Event> sent = new ArrayList<>();
         private final Map<Integer, Map<String, Long>> counts = new HashMap<>();
         private long time = Minutes.startMillis(Minutes.lastOf(DAY) - 40);
-        private final ReferenceLedger reference = new ReferenceLedger(time);
+        private final ReferenceLedger reference = new ReferenceLedger(time).withoutNotes();
 
         Run(int seed, Set<Verdict> seen) {
             this.seed = seed;
