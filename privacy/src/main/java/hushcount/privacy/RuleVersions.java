@@ -96,6 +96,11 @@ public record RuleVersions(int capRule, int estimator) {
         return estimator >= 6;
     }
 
+    /** Nor do their daily rollups allow for a day with more or fewer events than the one whose kept shares they use. */
+    public boolean allowsForChangedEvents() {
+        return estimator >= 6;
+    }
+
     /** The first five estimators read a group's day span by span even if its tallies are exactly 0, as only those without noise are. */
     public boolean skipsEmptyGroups() {
         return estimator >= 6;

@@ -131,16 +131,19 @@ public final class QuestionsBenchmark implements Callable<Integer> {
                         "album_saves",
                         new Question(publisher, sample.albums, RELEASE_MINUTE + RollupSample.MINUTES_OF_SAVES - 1, 1)
                                 .about(ALBUM_SAVES, sample.albumSaves));
+        double changeOfEvents = eventsPerListener / Shape.TIDEWELL_FANS.eventsPerListener();
         Weeks artists = new Weeks(
                 calibration,
                 publisher,
                 sample.artists,
-                week.stream().map(day -> day.byArtist).toList());
+                week.stream().map(day -> day.byArtist).toList(),
+                changeOfEvents);
         Weeks labels = new Weeks(
                 calibration,
                 publisher,
                 sample.labels,
-                week.stream().map(day -> day.byLabel).toList());
+                week.stream().map(day -> day.byLabel).toList(),
+                changeOfEvents);
         double giant = GIANT_EVENTS * listeners;
         figures.put(
                         "artist_week",

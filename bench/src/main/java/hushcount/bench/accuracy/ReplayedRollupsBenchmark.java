@@ -153,7 +153,7 @@ public final class ReplayedRollupsBenchmark implements Callable<Integer> {
                         "estimates_as_simulated",
                         estimated.stream()
                                 .filter(key -> key.read("estimate")
-                                        == DailyEstimator.of(table, Interval.ofRow(key.read("count"), stddev), 0)
+                                        == DailyEstimator.of(table, Interval.ofRow(key.read("count"), stddev), 0, 1)
                                                 .value())
                                 .count())
                 .put(

@@ -21,8 +21,14 @@ import java.util.stream.IntStream;
  * loops on seven days. Pooling keys would hide how they differ in what the caps take, which no estimate can correct.
  *
  * @param byDay each day's events of the sampled listeners, by key
+ * @param changeOfEvents as {@link DailyEstimator#changeOfEvents}
  */
-record Weeks(Calibration calibration, Publisher publisher, int keyIndex, List<Map<Integer, Events>> byDay) {
+record Weeks(
+        Calibration calibration,
+        Publisher publisher,
+        int keyIndex,
+        List<Map<Integer, Events>> byDay,
+        double changeOfEvents) {
     static final int DAYS = 7;
 
     private static final int DRAWS = 5000;
@@ -114,8 +120,8 @@ record Weeks(Calibration calibration, Publisher publisher, int keyIndex, List<Ma
             double counted = scale * events.counted().doubleValue() + bots.counted * people;
             byte[] name = KeyCodec.encode(keyIndex, List.of("k" + (draw * DAYS + day)));
             long count = publisher.publish(name, 0, name.length, LAST_MINUTE, Math.round(counted));
-            Estimate estimate =
-                    DailyEstimator.of(table, Interval.ofRow(count, calibration.stddev(keyIndex, LAST_MINUTE)), ofFans);
+            Estimate estimate = DailyEstimator.of(
+                    table, Interval.ofRow(count, calibration.stddev(keyIndex, LAST_MINUTE)), ofFans, changeOfEvents);
             week = new Week(
                     week.raw + (1 + bots.raw) * people,
                     week.counted + counted,

@@ -3,6 +3,7 @@ package hushcount.privacy.estimate;
 import hushcount.privacy.Interval;
 import hushcount.privacy.KeptShare;
 import java.util.List;
+import java.util.OptionalDouble;
 
 /**
  * Estimates the raw events of a daily rollup's key. Such a rollup has no tallies, so its count is divided by the share that the day's
@@ -27,17 +28,18 @@ public final class DailyEstimator {
     private DailyEstimator() {}
 
     /**
-     * Whether a day is like the one on which a table was measured. Heavier listeners lose more to the caps, and in a smaller audience
-     * a key of the same count is a more popular one, which loses more too. Either shows in the day's events.
+     * The day's events over those of the day on which a table was measured, or nothing if the days are too unlike. Heavier listeners lose
+     * more to the caps, and in a smaller audience a key of the same count is a more popular one, which loses more too.
      *
      * @param everyone the main key's estimator over all listeners
      */
-    public static boolean fits(KeptShare.Table table, Estimator everyone, int minute) {
+    public static OptionalDouble changeOfEvents(KeptShare.Table table, Estimator everyone, int minute) {
         return everyone.countedEvents(minute).stream()
                 .mapToObj(counted -> everyone.total(minute, Waypoints.NONE, Math.round(counted)))
                 .filter(raw -> !raw.withheld())
                 .mapToDouble(raw -> (double) raw.value() / (double) table.events())
-                .anyMatch(ratio -> ratio <= MOST_CHANGE_OF_EVENTS && ratio >= 1 / MOST_CHANGE_OF_EVENTS);
+                .filter(ratio -> ratio <= MOST_CHANGE_OF_EVENTS && ratio >= 1 / MOST_CHANGE_OF_EVENTS)
+                .findAny();
     }
 
     /**
@@ -45,19 +47,21 @@ public final class DailyEstimator {
      *
      * @param table by rising count, and not empty
      * @param ratioOfFans as {@link AlbumListening#mostRatio}
+     * @param changeOfEvents the caps may have refused all events that the day has more, or all that it lacks, and the interval allows for that
      */
-    public static Estimate of(List<KeptShare> table, Interval published, double ratioOfFans) {
+    public static Estimate of(List<KeptShare> table, Interval published, double ratioOfFans, double changeOfEvents) {
         double count = (double) published.count();
         // A count and its negative get the same share, so the noise of unplayed keys still cancels in a sum.
         double size = Math.max(Math.abs(count), published.stddev());
         KeptShare kept = interpolate(table, size);
         double value = count / kept.share();
         double variance = Belief.square(published.stddev() / kept.share());
-        double most = Math.min(1, kept.share() + Interval.Z_95 * kept.stddev());
+        double most = Math.min(1, (kept.share() + Interval.Z_95 * kept.stddev()) / Math.min(1, changeOfEvents));
         double least = kept.share() - Interval.Z_95 * kept.stddev();
         boolean unbounded = least < LEAST_PART_OF_USUAL * kept.share()
                 || size > MOST_TIMES_LARGEST * (double) table.getLast().count() + NOISE_REACH * published.stddev();
-        double biasUp = unbounded ? 0 : count / Math.min(least, 1 / (1 + ratioOfFans)) - value;
+        double biasUp =
+                unbounded ? 0 : count / Math.min(least / Math.max(1, changeOfEvents), 1 / (1 + ratioOfFans)) - value;
         return new Estimate(
                 Math.round(value),
                 variance,

@@ -19,7 +19,7 @@ class DailyEstimatorTest {
             List.of(new KeptShare(1_000_000, 0.8, 0.04), new KeptShare(100_000_000, 0.4, 0.04));
 
     private static Estimate estimate(long count) {
-        return DailyEstimator.of(TABLE, Interval.ofRow(count, NOISE), 0);
+        return DailyEstimator.of(TABLE, Interval.ofRow(count, NOISE), 0, 1);
     }
 
     @ParameterizedTest
@@ -33,10 +33,23 @@ class DailyEstimatorTest {
     @Test
     void theUpperEndAllowsForFansWhoLoseMoreThanTheTableSays() {
         Interval count = Interval.ofRow(6000, 1);
-        Estimate estimate = DailyEstimator.of(List.of(new KeptShare(6000, 0.8, 0.02)), count, 2);
+        Estimate estimate = DailyEstimator.of(List.of(new KeptShare(6000, 0.8, 0.02)), count, 2, 1);
 
         assertThat(estimate.value()).isEqualTo(7500);
         assertThat(estimate.high()).isEqualTo(18_000);
+    }
+
+    /** Its listeners were all at the cap on the measured day, so the count stays while their events change. */
+    @ParameterizedTest
+    @ValueSource(doubles = {0.8, 0.9, 1, 1.1, 1.25})
+    void anIntervalHoldsWhereTheCapsTookAllOfADaysChange(double changeOfEvents) {
+        Interval count = Interval.ofRow(6000, 1);
+        Estimate estimate = DailyEstimator.of(List.of(new KeptShare(6000, 0.6, 0.01)), count, 0, changeOfEvents);
+
+        assertThat(estimate.value()).isEqualTo(10_000);
+        assertThat(Math.round(10_000 * changeOfEvents)).isBetween(estimate.low(count), estimate.high());
+        assertThat(estimate.high() - estimate.low(count))
+                .isLessThan(800 + Math.round(10_000 * Math.abs(changeOfEvents - 1)));
     }
 
     /** The table is of a day on which the same listeners spread their events over many artists. */
@@ -56,13 +69,13 @@ class DailyEstimatorTest {
     void aKeyFarLargerThanAnyThatWasMeasuredHasOnlyItsCount() {
         Interval count = Interval.ofRow(300_000_000, NOISE);
 
-        assertThat(DailyEstimator.of(TABLE, count, 0).withheld()).isTrue();
-        assertThat(DailyEstimator.of(TABLE, count, 0).low(count)).isEqualTo(count.low());
+        assertThat(DailyEstimator.of(TABLE, count, 0, 1).withheld()).isTrue();
+        assertThat(DailyEstimator.of(TABLE, count, 0, 1).low(count)).isEqualTo(count.low());
     }
 
     @Test
     void aShareThatMayBeNearNothingGivesNoEstimate() {
-        assertThat(DailyEstimator.of(List.of(new KeptShare(1000, 0.2, 0.1)), Interval.ofRow(1000, 1), 0)
+        assertThat(DailyEstimator.of(List.of(new KeptShare(1000, 0.2, 0.1)), Interval.ofRow(1000, 1), 0, 1)
                         .withheld())
                 .isTrue();
     }

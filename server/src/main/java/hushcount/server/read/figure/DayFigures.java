@@ -23,6 +23,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalDouble;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -138,9 +139,14 @@ public final class DayFigures {
         }
         KeptShare.Table kept = keptSharesOf(keys.get(key));
         if (!kept.rows().isEmpty()) {
-            boolean fits = estimators.ask(group, everyone -> DailyEstimator.fits(kept, everyone, minute - midnight));
+            OptionalDouble change =
+                    estimators.ask(group, everyone -> DailyEstimator.changeOfEvents(kept, everyone, minute - midnight));
+            if (change.isEmpty()) {
+                return new Figure(published, null);
+            }
             double ofFans = AlbumListening.mostRatio(release.parameters(), KeyCodec.keyIndex(keys.get(key), 0));
-            return new Figure(published, fits ? DailyEstimator.of(kept.rows(), published, ofFans) : null);
+            double allowedChange = release.parameters().versions().allowsForChangedEvents() ? change.getAsDouble() : 1;
+            return new Figure(published, DailyEstimator.of(kept.rows(), published, ofFans, allowedChange));
         }
         return new Figure(
                 published,
