@@ -11,3 +11,10 @@ All 198 ran on 31ac8c28b, which has the speed work, four at a time on a machine 
 The 94 that take under 45 s ran again after receipts, watermarks, refused listeners and the removal of 5.0.0's rolling upgrade, and all passed. The other 104 have not met those changes, and those among them that roll from 5.0.0 cannot pass any more.
 
 The simulation ran the seeds 3000 to 3359 on 62bc0f5c3, with no violation and no stall like H1004. The longest lag of a release was 69 s.
+
+## The record after the last change to the event's way
+
+The independent recorder ran three times on 4a1d42d6a. `plain` (seed 311) and `cells` (312) found no violation.
+
+**`starts` (313, with 3,000 points) flagged two of 40 labels** in the daily rollup: 17,602 for at least 17,612, and 15,256 for at least 15,264. The main key and the other rollups were exact.
+It was not traced or repeated. One heavy listener whose short fingerprints of those two labels collide would give just that ([A17](bugs/A17.md)), and the checker allows for none. That is a guess.
